@@ -11,10 +11,12 @@ namespace treecast {
 namespace {
 
 constexpr int kMmapThreshold = 2 * 1024 * 1024;
+constexpr int kMaxArenaCount = 8;
 
 int run_receiver(ReceiverOptions options) {
   // Without a fixed threshold, glibc raises its trim threshold too, and an idle receiver keeps freed memory.
   mallopt(M_MMAP_THRESHOLD, kMmapThreshold);
+  mallopt(M_ARENA_MAX, kMaxArenaCount);  // Each arena keeps some memory after its threads have exited.
   std::signal(SIGPIPE, SIG_IGN);  // A closed log must not stop the receiver.
   if (uint64_t timeout_us = 0; sd_watchdog_enabled(0, &timeout_us) > 0) {
     options.on_watchdog = [] { sd_notify(0, "WATCHDOG=1"); };

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
+#include "net/usable_cores.h"
 #include "net/worker_thread.h"
 
 namespace treecast {
@@ -16,7 +18,7 @@ class WorkerPool {
         read_(loop, "read"),
         background_(loop, "background"),
         stream_(loop, "stream"),
-        pool_(loop, "pool", kMaxPoolThreadCount) {}
+        pool_(loop, "pool", std::clamp(count_usable_cores(), 2, 16), kMaxPoolThreadCount) {}
   ~WorkerPool() { stop(); }
 
   Executors get_executors() { return {hash_, write_, sync_, read_, background_, stream_, pool_}; }
@@ -33,8 +35,8 @@ class WorkerPool {
   }
 
  private:
-  /// Does not depend on the cores: a job that waits for the disk holds its thread, so this is also the queue depth.
-  static constexpr size_t kMaxPoolThreadCount = 16;
+  /// Includes the threads that wait for the disk, so this is also the queue depth.
+  static constexpr size_t kMaxPoolThreadCount = 32;
 
   std::array<WorkerThread*, 7> list_workers() {
     return {&hash_, &write_, &sync_, &read_, &background_, &stream_, &pool_};

@@ -13,13 +13,15 @@ namespace treecast {
 namespace {
 
 constexpr uint64_t kPageSize = 4 * kKiB;
+/// Rewriting this many unchanged bytes costs less than another request, and than the extents that it would add.
+constexpr uint64_t kMaxWriteGapSize = 64 * kKiB;
 
 constexpr uint64_t round_down_to_page(uint64_t offset) { return offset - offset % kPageSize; }
 constexpr uint64_t round_up_to_page(uint64_t offset) { return offset + -offset % kPageSize; }
 
 /// A device takes few segments per request, so small pages would split a large write into many requests.
 Buffer allocate_aligned_buffer(uint64_t write_size) {
-  if (write_size < kHugePageSize / 4) return allocate_buffer(std::max(write_size, kMinPooledBufferSize));
+  if (write_size < kMinAllocatedFileSize) return allocate_buffer(std::max(write_size, kMinPooledBufferSize));
   return allocate_buffer(write_size <= kHugePageSize ? kHugePageSize : 2 * kHugePageSize);
 }
 
@@ -55,8 +57,11 @@ void ContentWriter::write(uint64_t content_offset, std::span<const ByteView> con
     RangeSet file_ranges;
     for (Range rest = extent.content_range, range; !(range = changed.find_first_overlap(rest)).empty();
          rest.begin = range.end) {
-      file_ranges.insert(bounds.intersect({round_down_to_page(range.begin - entry.content_offset),
-                                           round_up_to_page(range.end - entry.content_offset)}));
+      Range pages{round_down_to_page(range.begin - entry.content_offset),
+                  round_up_to_page(range.end - entry.content_offset)};
+      if (!file_ranges.empty() && pages.begin <= file_ranges.get_upper_bound() + kMaxWriteGapSize)
+        pages.begin = file_ranges.get_upper_bound();
+      file_ranges.insert(bounds.intersect(pages));
     }
     if (entry.size >= kMinAllocatedFileSize) {
       for (const Range range : file_ranges.get_ranges()) write_pages(extent.entry_index, range, get_pieces(range));
@@ -72,18 +77,11 @@ void ContentWriter::write(uint64_t content_offset, std::span<const ByteView> con
 void ContentWriter::flush(Range content_range) try {
   for (const PageFragments::Fragment& fragment : fragments_.extract_fragments(content_range)) {
     const size_t index = snapshot_.get_tree().get_manifest().find_entry_index(fragment.offset);
-    const auto write_bytes = [&](uint64_t offset, ByteView bytes) {
-      const Range range{offset, offset + bytes.size()};
-      write_large_file(index, range, [&](File& file) {
-        if (!is_zero_block(bytes) || !file.try_punch_hole(range)) file.write(offset, bytes);
-      });
-    };
-    // Writing the last byte would restore the size of a file that was truncated during an earlier write.
     const uint64_t offset = fragment.offset - get_entry(index).content_offset;
-    const ByteView bytes = fragment.bytes;
-    const ByteView head = bytes.first(std::min<uint64_t>(bytes.size(), get_entry(index).size - 1 - offset));
-    write_bytes(offset, head);
-    if (head.size() < bytes.size()) write_bytes(offset + head.size(), bytes.last(1));
+    write_large_file(index, {offset, offset + fragment.bytes.size()}, [&](File& file, Range part) {
+      const ByteView bytes = ByteView(fragment.bytes).subspan(part.begin - offset, part.size());
+      if (!is_zero_block(bytes) || !file.try_punch_hole(part)) file.write(part.begin, bytes);
+    });
   }
   rethrow_first_error();  // The write that took a fragment may have failed.
 } catch (const Error&) {
@@ -147,10 +145,9 @@ void ContentWriter::write_small_file(OpenFile& file, uint64_t file_offset, const
   if (!has_contents(*file.file, expected_contents)) has_unwatched_write_ = true;
 }
 
-// The page with the file's last byte is always left to flush().
 void ContentWriter::write_pages(size_t entry_index, Range file_range, const Pieces& pieces) {
   const uint64_t file_begin = get_entry(entry_index).content_offset;
-  const uint64_t last_page = round_down_to_page(get_entry(entry_index).size - 1);
+  const uint64_t file_size = get_entry(entry_index).size;
   const auto get_pieces = [&](Range range) {
     return slice_pieces(pieces, {range.begin - file_range.begin, range.end - file_range.begin});
   };
@@ -163,9 +160,9 @@ void ContentWriter::write_pages(size_t entry_index, Range file_range, const Piec
     written_pieces.insert(written_pieces.end(), part.begin(), part.end());
   };
   const auto exchange_fragment = [&](Range range) {
-    const Range page{round_down_to_page(range.begin), round_up_to_page(range.end)};
+    const Range page{round_down_to_page(range.begin), std::min(round_up_to_page(range.end), file_size)};
     Range complement = range.begin == page.begin ? Range{range.end, page.end} : Range{page.begin, range.begin};
-    if (page.begin == last_page || range.size() + complement.size() < kPageSize) complement = {};
+    if (range.size() + complement.size() < page.size()) complement = {};
     const PageFragments::Fragment* const fragment = fragments_.exchange(
         file_begin + range.begin, get_pieces(range), {file_begin + complement.begin, file_begin + complement.end});
     if (!fragment) return;
@@ -175,15 +172,19 @@ void ContentWriter::write_pages(size_t entry_index, Range file_range, const Piec
     if (complement.end == page.end) append(complement, {fragment->bytes});
   };
   const uint64_t head_end = std::min(round_up_to_page(file_range.begin), file_range.end);
-  const uint64_t tail_begin = std::max(head_end, std::min(round_down_to_page(file_range.end), last_page));
+  const uint64_t tail_begin =
+      std::max(head_end, file_range.end == file_size ? file_size : round_down_to_page(file_range.end));
   if (file_range.begin < head_end) exchange_fragment({file_range.begin, head_end});
   if (head_end < tail_begin) append({head_end, tail_begin}, get_pieces({head_end, tail_begin}));
   if (tail_begin < file_range.end) exchange_fragment({tail_begin, file_range.end});
   if (written.empty()) return;
   try {
     const Buffer buffer = allocate_aligned_buffer(written.size());
-    write_large_file(entry_index, written,
-                     [&](File& file) { file.write_uncached(written.begin, written_pieces, buffer.bytes); });
+    write_large_file(entry_index, written, [&](File& file, Range part) {
+      file.write_uncached(part.begin,
+                          slice_pieces(written_pieces, {part.begin - written.begin, part.end - written.begin}),
+                          buffer.bytes);
+    });
   } catch (const std::exception&) {
     record_error(std::current_exception());  // Before the release of the fragments.
     throw;
@@ -191,10 +192,16 @@ void ContentWriter::write_pages(size_t entry_index, Range file_range, const Piec
 }
 
 // The change time does not show a change during the write itself, which takes long for a large file.
-void ContentWriter::write_large_file(size_t entry_index, Range file_range, const std::function<void(File&)>& write) {
-  if (file_range.empty()) return;
+void ContentWriter::write_large_file(size_t entry_index, Range file_range,
+                                     const std::function<void(File&, Range)>& write) {
   const ContentTree& tree = snapshot_.get_tree();
   const Path path = tree.get_path(entry_index);
+  const uint64_t file_size = get_entry(entry_index).size;
+  const auto write_parts = [&](File& file) {
+    if (file_range.begin < file_size - 1) write(file, file_range.intersect({0, file_size - 1}));
+    // Writing the last byte would restore the size of a file that was truncated during a write.
+    if (file_range.end == file_size && file.get_status().size == file_size) write(file, {file_size - 1, file_size});
+  };
   const auto write_and_record = [&](OpenFile& file) {
     std::unique_lock lock(file.mutex);
     rethrow_first_error();
@@ -203,7 +210,7 @@ void ContentWriter::write_large_file(size_t entry_index, Range file_range, const
     lock.unlock();
     std::exception_ptr error;
     try {
-      sync_group_.track_write(path, [&] { write(*file.file); });
+      sync_group_.track_write(path, [&] { write_parts(*file.file); });
     } catch (const std::exception&) {
       error = std::current_exception();
     }
@@ -211,7 +218,7 @@ void ContentWriter::write_large_file(size_t entry_index, Range file_range, const
     if (--file.write_count == 0) file.idle_condition.notify_all();
     if (error) handle_write_error(file, lock, file_range, error);
     const FileStatus status = file.file->get_status();
-    if (status.size != get_entry(entry_index).size) throw StoredDataChangedError(path);
+    if (status.size != file_size) throw StoredDataChangedError(path);
     if (file.write_count == 0) snapshot_.record_entry(entry_index, status);
   };
   use_file(entry_index, [&](OpenFile& file) {

@@ -44,8 +44,8 @@ class ContentWriter {
   void write_small_file(OpenFile& file, uint64_t file_offset, const Pieces& pieces);
   /// Writes the whole pages of `file_range`, and exchanges the partial ones.
   void write_pages(size_t entry_index, Range file_range, const Pieces& pieces);
-  /// Runs `write`, which changes `file_range` of a large file, and looks for the changes of other processes.
-  void write_large_file(size_t entry_index, Range file_range, const std::function<void(File& file)>& write);
+  /// Calls `write` for the parts of `file_range` of a large file, and looks for the changes of other processes.
+  void write_large_file(size_t entry_index, Range file_range, const std::function<void(File& file, Range part)>& write);
   /// Rethrows `error`, unless a bad block caused it: the file is then replaced with a copy.
   [[noreturn]] void handle_write_error(OpenFile& file, std::unique_lock<std::mutex>& lock, Range file_range,
                                        const std::exception_ptr& error);

@@ -8,6 +8,7 @@
 
 #include <chrono>
 
+#include "base/blocking_scope.h"
 #include "base/buffer_pool.h"
 #include "base/non_temporal_copy.h"
 #include "storage/fs/holes.h"
@@ -79,7 +80,8 @@ void check_stored_time(const Path& path, const FileStatus& status, int64_t time_
 
 PosixFile::PosixFile(Path path, int flags, mode_t creation_mode)
     : path_(std::move(path)),
-      descriptor_(check_io_result(open_descriptor(path_, flags, creation_mode), "open", path_)) {}
+      descriptor_(check_io_result(open_descriptor(path_, flags, creation_mode), "open", path_)),
+      is_read_only_((flags & O_ACCMODE) == O_RDONLY) {}
 
 PosixFile::~PosixFile() {
   close(descriptor_);
@@ -135,6 +137,9 @@ std::optional<size_t> PosixFile::read_direct(uint64_t offset, MutableByteView ou
 }
 
 size_t PosixFile::read(uint64_t offset, MutableByteView output) {
+  // What this object has written is in the page cache.
+  std::optional<BlockingScope> scope;
+  if (is_read_only_) scope.emplace();
   if (evicts_before_reads_) evict_range(offset, output.size());
   if (reads_directly_) {
     if (const std::optional<size_t> count = read_direct(offset, output)) return *count;
@@ -305,6 +310,7 @@ bool PosixFile::prepare_direct_io() {
 }
 
 void PosixFile::write_direct(uint64_t offset, ByteView bytes) {
+  const BlockingScope scope;
   const ssize_t result = TEMP_FAILURE_RETRY(pwrite(direct_descriptor_, bytes.data(), bytes.size(), offset));
   // EINVAL means that the device needs a larger alignment.
   const size_t written_size = result < 0 && errno == EINVAL ? 0 : check_io_result(result, "write", path_);

@@ -68,6 +68,7 @@ class PosixFile final : public File {
 
   Path path_;
   int descriptor_;
+  bool is_read_only_;
   std::atomic<bool> reads_directly_ = false;
   std::atomic<bool> evicts_before_reads_ = false;
   std::once_flag direct_io_flag_;  ///< Guards the initialization of the next two members.

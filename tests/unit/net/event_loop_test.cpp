@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <future>
+#include <latch>
 #include <numeric>
 
 #include "net/worker_thread.h"
@@ -62,6 +63,27 @@ TEST(WorkerThread, RunsWorkOffTheLoopAndCompletionsOnItInOrder) {
   while (completion_order.size() < expected_order.size()) loop.run_once(kInfiniteFuture);
   EXPECT_EQ(work_order, expected_order);
   EXPECT_EQ(completion_order, expected_order);
+}
+
+TEST(WorkerThread, OnlyBlockedJobsExceedTheThreadLimit) {
+  EventLoop loop;
+  WorkerThread worker(loop, "test", /*max_thread_count=*/2, /*max_total_count=*/8);
+  std::latch all_blocked(8);
+  std::atomic<int> running_count = 0;
+  int completion_count = 0;
+  const auto run_jobs = [&](int job_count, const std::function<void()>& work) {
+    for (int index = 0; index < job_count; ++index) worker.submit(work, [&] { ++completion_count; });
+    for (completion_count = 0; completion_count < job_count;) loop.run_once(kInfiniteFuture);
+  };
+  run_jobs(8, [&] {
+    const BlockingScope scope;
+    all_blocked.arrive_and_wait();
+  });
+  run_jobs(100, [&] {
+    EXPECT_LE(++running_count, 2);
+    std::this_thread::sleep_for(100us);
+    --running_count;
+  });
 }
 
 TEST(WorkerThread, DestructionDiscardsPendingCompletions) {
