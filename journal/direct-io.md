@@ -33,6 +33,8 @@ through the page cache, which needs no state between frames. Direct writes cost 
 run, and have the better worst case. They are slower at best, because only one 1 MiB write is in flight; deeper queues
 were not tried, and `storage-cpu.md` covers larger writes. On tmpfs, writes are buffered and space is not allocated in advance.
 
+Several writes are in flight since 0.5.0; see `receiver-write-path.md`.
+
 ## Mixing direct and buffered I/O
 
 open(2) advises against the mix, so it was checked against `mm/filemap.c` and `fs/iomap`.

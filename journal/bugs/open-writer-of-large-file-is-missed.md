@@ -6,7 +6,8 @@
   directory admits only root and the receiver's user. By the code, `TreeSnapshot::finish_entry` has the same interval while it sets the attributes of a
   completed file of any size. That case was not reproduced.
 - **Cause:** The receiver records the ctime that it reads after its own change, which includes any other since the check before it.
-  `detect_other_writer` sees only a writer that also closes the file within a write.
+  `detect_other_writer` sees only a writer that also closes the file within a write. Writes to one file overlap, and the ctime is compared only
+  while none is in flight, so on a saturated disk the interval can last for the whole file.
 - **Fix:** One attempt re-hashed every written transfer before its publication. It passed the test, but was undone: a member that re-hashes
   claims nothing and serves only what it has verified again. That took 1 s for 1 GB, and raised the receiver's CPU time from 2.1 to 3.8 s (one run each). At that rate, a
   parent would stall its children for up to 40 s in a push of 40 GB. Two other ways were not built:
