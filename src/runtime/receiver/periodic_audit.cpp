@@ -1,5 +1,6 @@
 #include "runtime/receiver/periodic_audit.h"
 
+#include <fmt/format.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>

@@ -32,7 +32,7 @@ void AuditPass::list_next_versions() {
   const std::string name = std::move(datasets_->back());
   datasets_->pop_back();
   versions_ = catalog_.list_versions(name);
-  std::ranges::stable_partition(versions_, std::not_fn(&PublishedVersion::is_current));
+  std::stable_partition(versions_.begin(), versions_.end(), std::not_fn(&PublishedVersion::is_current));
   verified_ = versions_.size() > 1 ? std::optional(VerifiedStorage()) : std::nullopt;
 }
 

@@ -294,6 +294,8 @@ void DatasetSink::unshare_changed_files(const ContentTree& tree) {
 }
 
 void DatasetSink::require_free_space(uint64_t required_size, uint64_t possible_size) {
+  // Counting the stored entries reads every directory.
+  if (!is_disk_nearly_full(file_system_, layout_.get_root(), possible_size, manifest_->entries.size())) return;
   const uint64_t inode_count = Range{get_tree().count_stored_entries(), manifest_->entries.size()}.size();
   const auto is_nearly_full = [&] {
     return is_disk_nearly_full(file_system_, layout_.get_root(), possible_size, inode_count);

@@ -85,11 +85,28 @@ void LinkJournal::change_links(std::span<const Path> paths, const std::function<
   std::vector<std::optional<FileStatus>> statuses(paths.size());
   file_system_.run_concurrently(paths.size(),
                                 [&](size_t index) { statuses[index] = file_system_.get_status(paths[index]); });
-  change_links(paths, statuses, change_link);
+  record_changes(paths, statuses, [&](size_t index) {
+    const std::unique_ptr<File> file = file_system_.open_file(paths[index], OpenMode::kStatus);
+    const FileStatus status = file->get_status();
+    change_link(index);
+    return std::pair(status, file->get_status());
+  });
 }
 
-void LinkJournal::change_links(std::span<const Path> paths, std::span<std::optional<FileStatus>> statuses,
-                               const std::function<void(size_t)>& change_link) {
+void LinkJournal::add_links(std::span<const Path> paths, std::span<std::optional<FileStatus>> statuses,
+                            const std::function<void(size_t)>& add_link) {
+  record_changes(paths, statuses, [&](size_t index) {
+    const FileStatus status = file_system_.get_status(paths[index]).value_or(FileStatus());
+    add_link(index);
+    const FileStatus new_status = file_system_.get_status(paths[index]).value_or(FileStatus());
+    const bool is_unchanged = statuses[index] == status && new_status.inode == status.inode;
+    statuses[index] = is_unchanged ? std::optional(new_status) : std::nullopt;
+    return std::pair(status, new_status);
+  });
+}
+
+void LinkJournal::record_changes(std::span<const Path> paths, std::span<const std::optional<FileStatus>> statuses,
+                                 const LinkChange& change_link) {
   const std::scoped_lock lock(*mutex_, append_mutex);
   // A page whose write-back has failed stays readable in the cache. Records behind it would be lost at the next mount.
   if (!std::exchange(is_disk_state_loaded_, true) && file_system_.get_status(path_)) {
@@ -132,13 +149,8 @@ void LinkJournal::change_links(std::span<const Path> paths, std::span<std::optio
   const auto change_inode = [&](size_t inode_index) {
     auto& [history, path_indexes] = inodes[inode_index];
     for (; !path_indexes.empty() && has_remaining_time(); path_indexes.pop_back()) {
-      const std::unique_ptr<File> file = file_system_.open_file(paths[path_indexes.back()], OpenMode::kStatus);
-      const FileStatus status = file->get_status();
-      change_link(path_indexes.back());
-      const FileStatus new_status = file->get_status();
-      std::optional<FileStatus>& result = statuses[path_indexes.back()];
-      result = result == status ? std::optional(new_status) : std::nullopt;
-      if (status.inode != history.inode) continue;
+      const auto [status, new_status] = change_link(path_indexes.back());
+      if (status.inode != history.inode || new_status.inode != history.inode) continue;
       if (history.times.contains(status.change_time_ns)) history.append_time(new_status.change_time_ns);
       if (new_status.link_count == 0) history = {history.inode};
     }

@@ -33,16 +33,21 @@ class LinkJournal {
   /// Calls `change_link(index)`, which adds or removes one link of the file `paths[index]`, for at most kMaxBatchSize
   /// paths. Skips those that are missing. Calls for different inodes may be concurrent.
   void change_links(std::span<const Path> paths, const std::function<void(size_t index)>& change_link);
-  /// The same for a caller that has just read the `statuses` of the paths. Replaces each with the status after the
-  /// change, or resets it if the file is not, apart from its links, as it was.
-  void change_links(std::span<const Path> paths, std::span<std::optional<FileStatus>> statuses,
-                    const std::function<void(size_t index)>& change_link);
+  /// The same, and cheaper, for a caller that only adds links and has just read the `statuses` of the paths. Replaces
+  /// each with the status after the change, or resets it if the file is not, apart from its links, as it was.
+  void add_links(std::span<const Path> paths, std::span<std::optional<FileStatus>> statuses,
+                 const std::function<void(size_t index)>& add_link);
   /// Drops the intervals of deleted inodes.
   void forget_inodes(std::span<const uint64_t> inodes);
 
  private:
   using Intervals = std::unordered_map<uint64_t, LinkHistory>;  ///< By inode.
 
+  /// Changes one link of the file with `index`, and returns its statuses just before and after that.
+  using LinkChange = std::function<std::pair<FileStatus, FileStatus>(size_t index)>;
+
+  void record_changes(std::span<const Path> paths, std::span<const std::optional<FileStatus>> statuses,
+                      const LinkChange& change_link);
   /// Reads the records that were appended since the last call.
   void load_new_records();
   /// Returns the file, from which a torn record is removed.

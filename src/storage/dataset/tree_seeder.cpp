@@ -88,7 +88,7 @@ class TreeSeeder {
           {{predecessor->content_offset, predecessor->get_content_end()}, entries[index].content_offset});
     }
     if (link_sources.empty()) return;
-    tree_.get_link_journal().change_links(link_sources, link_statuses, [&](size_t index) {
+    tree_.get_link_journal().add_links(link_sources, link_statuses, [&](size_t index) {
       // A file that cannot be linked is copied later.
       if (!file_system_.try_create_hard_link(link_sources[index], tree_.get_root() / entries[link_indexes[index]].path))
         files[link_indexes[index]].has_final_attributes = false;

@@ -382,7 +382,7 @@ void VersionAuditor::start_pass(Scope scope) {
   };
   jobs_.submit(executors_.background, list_audits, [this](auto result) {
     auto& [audits, failed_datasets, has_unreadable_record] = result;
-    std::ranges::stable_partition(audits, std::not_fn(&Audit::is_current));
+    std::stable_partition(audits.begin(), audits.end(), std::not_fn(&Audit::is_current));
     for (const std::shared_ptr<Audit>& audit : audits)
       (audit->get_scope() == Scope::kAllVersions && !audit->is_current() ? postponed_audits_ : audits_)
           .push_back(audit);

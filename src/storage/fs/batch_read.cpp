@@ -12,6 +12,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/fs/directory_cache.h"
 #include "storage/fs/mapped_memory.h"
 
 namespace treecast {
@@ -32,8 +33,9 @@ size_t get_batch_size() {
 int open_directly(const std::string& path) {
   constexpr int kFlags = O_RDONLY | O_DIRECT | O_NONBLOCK | O_CLOEXEC;
   // A new access time would cost a write of each inode. Only the file's owner may suppress it.
-  const int descriptor = open(path.c_str(), kFlags | O_NOATIME);
-  return descriptor < 0 && errno == EPERM ? open(path.c_str(), kFlags) : descriptor;
+  const auto [directory, name] = DirectoryCache::locate_path(path);
+  const int descriptor = openat(directory, name, kFlags | O_NOATIME);
+  return descriptor < 0 && errno == EPERM ? openat(directory, name, kFlags) : descriptor;
 }
 
 /// See PosixFile::bypass_cache_for_reads().

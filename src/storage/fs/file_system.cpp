@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "storage/fs/directory_cache.h"
 #include "storage/fs/io_error.h"
 
 namespace treecast {
@@ -30,7 +31,9 @@ int64_t FileSystem::read_clock_ns() {
 void FileSystem::run_concurrently(size_t count, const std::function<void(size_t)>& action) {
   const auto run_slice = [&](size_t slice_index) {
     const size_t begin = slice_index * kSliceSize;
-    for (size_t index = begin; index < std::min(begin + kSliceSize, count); ++index) action(index);
+    const size_t end = std::min(begin + kSliceSize, count);
+    const DirectoryCache cache(end - begin);
+    for (size_t index = begin; index < end; ++index) action(index);
   };
   run_in_parallel((count + kSliceSize - 1) / kSliceSize, kMaxThreadCount, run_slice);
 }

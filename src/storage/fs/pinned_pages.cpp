@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "storage/fs/directory_cache.h"
 #include "storage/fs/io_error.h"
 
 namespace treecast {
@@ -43,7 +44,8 @@ bool lacks_direct_io(const struct statx& status) {
 
 bool lacks_direct_io(const Path& path) {
   struct statx status {};
-  check_io_result(statx(AT_FDCWD, path.c_str(), 0, STATX_DIOALIGN, &status), "stat", path);
+  const auto [directory, name] = DirectoryCache::locate_path(path.native());
+  check_io_result(statx(directory, name, 0, STATX_DIOALIGN, &status), "stat", path);
   return lacks_direct_io(status);
 }
 

@@ -11,6 +11,7 @@
 #include "base/blocking_scope.h"
 #include "base/buffer_pool.h"
 #include "base/non_temporal_copy.h"
+#include "storage/fs/directory_cache.h"
 #include "storage/fs/holes.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
@@ -35,7 +36,10 @@ int64_t convert_to_nanoseconds(const timespec& time) {
 /// O_NONBLOCK keeps open() from waiting if a FIFO has replaced the file. It also makes open() fail while the kernel
 /// recalls a lease, such as an NFS server's delegation, so that case is repeated as a blocking call.
 int open_descriptor(const Path& path, int flags, mode_t creation_mode) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, creation_mode);
+  const auto [directory, name] = DirectoryCache::locate_path(path.native());
+  const int all_flags = flags | O_CLOEXEC | O_NONBLOCK;
+  const int descriptor =
+      directory == AT_FDCWD ? open(name, all_flags, creation_mode) : openat(directory, name, all_flags, creation_mode);
   if (descriptor >= 0 || errno != EWOULDBLOCK) return descriptor;
   return TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, creation_mode));
 }

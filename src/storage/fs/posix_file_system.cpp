@@ -13,6 +13,7 @@
 #include <thread>
 #include "storage/fs/batch_read.h"
 #include "storage/fs/close_watch.h"
+#include "storage/fs/directory_cache.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/parallel_loop.h"
 #include "storage/fs/pinned_pages.h"
@@ -70,7 +71,10 @@ class PosixFileSystem final : public FileSystem {
 
   std::optional<FileStatus> get_status(const Path& path) override {
     struct stat status {};
-    if (lstat(path.c_str(), &status) == 0) return convert_status(status);
+    const auto [directory, name] = DirectoryCache::locate_path(path.native());
+    const int result =
+        directory == AT_FDCWD ? lstat(name, &status) : fstatat(directory, name, &status, AT_SYMLINK_NOFOLLOW);
+    if (result == 0) return convert_status(status);
     if (!is_missing_error(errno)) throw_io_error("stat", path, errno);
     return std::nullopt;
   }
@@ -90,6 +94,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void read_files(std::span<FileRead> reads, OpenMode mode) override {
+    const DirectoryCache cache(reads.size());
     if (mode == OpenMode::kReadUncached) read_files_directly(reads);
     for (FileRead& read : reads) {
       if (read.read_size == 0) FileSystem::read_files({&read, 1}, mode);
@@ -154,7 +159,12 @@ class PosixFileSystem final : public FileSystem {
     check_io_result(symlink(target.c_str(), path.c_str()), "create the link", path);
   }
 
-  bool try_create_hard_link(const Path& from, const Path& to) override { return link(from.c_str(), to.c_str()) == 0; }
+  bool try_create_hard_link(const Path& from, const Path& to) override {
+    if (!DirectoryCache::is_active()) return link(from.c_str(), to.c_str()) == 0;
+    const DirectoryCache::Location source = DirectoryCache::locate_path(from.native());
+    const DirectoryCache::Location target = DirectoryCache::locate_path(to.native());
+    return linkat(source.directory_descriptor, source.path, target.directory_descriptor, target.path, 0) == 0;
+  }
 
   bool try_clone_file(const Path& from, const Path& to) override {
     const PosixFile source(from, O_RDONLY);

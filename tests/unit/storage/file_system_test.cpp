@@ -61,6 +61,24 @@ TEST_P(FileSystemTest, ReadsManyFilesAtOnce) {
   EXPECT_EQ(file_system_.count_directory_entries(root_), outputs.size() - 1);
 }
 
+TEST_P(FileSystemTest, ConcurrentActionsReachTheirOwnDirectories) {
+  constexpr size_t kFileCount = 2500;
+  const auto get_path = [&](const char* tree, size_t index) {
+    return root_ / tree / std::to_string(index / 7 % 5) / std::to_string(index);
+  };
+  for (size_t index = 0; index < kFileCount; ++index) {
+    create_directories(file_system_, get_path("source", index).parent_path());
+    if (index / 7 % 5 != 0) create_directories(file_system_, get_path("target", index).parent_path());
+    file_system_.open_file(get_path("source", index), OpenMode::kWrite)->resize(index);
+  }
+  file_system_.run_concurrently(kFileCount, [&](size_t index) {
+    const bool has_directory = index / 7 % 5 != 0;
+    EXPECT_EQ(file_system_.try_create_hard_link(get_path("source", index), get_path("target", index)), has_directory);
+    EXPECT_EQ(file_system_.get_status(get_path("target", index)).has_value(), has_directory);
+    EXPECT_EQ(file_system_.open_file(get_path("source", index), OpenMode::kRead)->get_status().size, index);
+  });
+}
+
 TEST_P(FileSystemTest, UncachedWritesNeedNoAlignment) {
   const Bytes bytes = generate_bytes(3 * kMiB + 17, 1);
   const Pieces pieces{ByteView(bytes).first(1'000'001), ByteView(bytes).subspan(1'000'001)};
