@@ -27,7 +27,7 @@ second fault: after a restart, such bytes passed re-verification.
 | Keep every descriptor until its sync | Rejected: at 1 Gbit/s, 400 ms hold 12,500 files of 4 kB |
 | Always `syncfs` | Rejected: each sync would wait for the dirty pages of the server's jobs |
 | Keep the writing descriptors | Rejected: closing one during a later write looks like another writer to inotify |
-| Keep read-only descriptors for 32 files, and use `syncfs` on an early descriptor above that | Chosen |
+| Keep read-only descriptors for 32 files, and use `syncfs` on an early descriptor above that | Chosen; [small-files.md](small-files.md) later raised the limit |
 
 `syncfs` is trusted on ext4, XFS, Btrfs and tmpfs from Linux 5.8. Elsewhere, as on overlayfs, whose superblock does not get
 the errors, the writing thread syncs the kept files whenever there are more than 32.

@@ -130,12 +130,13 @@ bool PosixSyncGroup::sync_separately(const WrittenFiles& written, std::span<cons
       if (!first_error) first_error = std::current_exception();
     }
   };
-  // Writing all data out first lets one journal commit cover every file.
   std::vector<const PosixFile*> files;
-  for (const auto& entry : written.files_by_inode) {
-    files.push_back(entry.second.get());
-    try_action([&] { apply_sync(*files.back(), start_write_back); });
-  }
+  files.reserve(written.files_by_inode.size());
+  for (const auto& entry : written.files_by_inode) files.push_back(entry.second.get());
+  // The write-back allocates the blocks. In this order, the reads of a later re-hash can be merged.
+  std::ranges::sort(files, {}, [](const PosixFile* file) -> const std::string& { return file->get_path().native(); });
+  // Writing all data out first lets one journal commit cover every file.
+  for (const PosixFile* file : files) try_action([&] { apply_sync(*file, start_write_back); });
   std::atomic<bool> has_symbolic_link = false;
   const auto sync_path = [&](const Path& path) {
     struct stat status {};

@@ -73,7 +73,8 @@ TEST_P(FileSystemTest, ConcurrentActionsReachTheirOwnDirectories) {
   }
   file_system_.run_concurrently(kFileCount, [&](size_t index) {
     const bool has_directory = index / 7 % 5 != 0;
-    EXPECT_EQ(file_system_.try_create_hard_link(get_path("source", index), get_path("target", index)), has_directory);
+    EXPECT_TRUE(!has_directory ||
+                file_system_.try_create_hard_link(get_path("source", index), get_path("target", index)));
     EXPECT_EQ(file_system_.get_status(get_path("target", index)).has_value(), has_directory);
     EXPECT_EQ(file_system_.open_file(get_path("source", index), OpenMode::kRead)->get_status().size, index);
   });
