@@ -1,4 +1,4 @@
-# A wiped member of a canary stays on the fleet's version if the canary's only holders have received that label from another state directory
+# A wiped member of a canary stays on the fleet's version if the canary's only holders have that label from another state directory's push that ended without a verdict
 
 - **Status:** open
 - **Found by:** the fault finder (seed 11014753), and then the lead on the real binary, both models
@@ -6,7 +6,12 @@
   other. The first is then wiped, and gets the fleet's version instead of the canary. Release 0.3.0 does the same.
 - **Cause:** From the log: the second sender finds no running holder, so it creates another transfer. The wiped member asks for the transfer
   that its own entry names, which nobody holds any more.
-- **Fix:** Not tried. The member would have to accept a transfer of the same label and checksum whose selection omits it.
-- **Cost:** None
-- **Test:** `tests/process/test_canary_of_another_transfer.py::test_wiped_member_fetches_its_canary`, an expected failure in 10 of 10 runs.
-  It passes if one state directory sends both canaries.
+- **Fix:** The case in which the second push has a verdict is fixed. The record then names both transfers. If no byte of its own arrives for 5 s,
+  the member runs the other one among its own selection, and alternates with a growing timeout (`TransferSubstitution`). A fixed choice would
+  fail where only holders of the first transfer run.
+
+  In the seed, the second sender was killed after its commit, so no record names its transfer. A holder would have to pass on that
+  announcement, and serve an active run among another roster, which probes do not support. That was not tried. Another `send` repairs the member.
+- **Cost:** 5 s before such a member starts to fetch.
+- **Test:** `tests/process/test_canary_of_another_transfer.py::test_wiped_member_fetches_its_canary`, which fails on 0.4.0 with two state directories.
+  `EquivalentTransfer.WipedMemberFetchesItsCanaryFromARunWithoutAVerdict` in `tests/unit/sim/equivalent_transfer_test.cpp` is an expected failure.

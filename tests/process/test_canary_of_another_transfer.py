@@ -1,27 +1,21 @@
 """A wiped member of a canary fetches it from a member that has received the same label from another sender."""
 
-import contextlib
-
 import pytest
 from decision_support import (
     EJECT_SOON,
     generate_small_source,
-    get_current_label,
     push_versions,
     select_members,
+    wait_for_current_label,
     wait_for_equal_records,
     wipe_receivers,
 )
-from known_bugs import expect_bug, mark_open_bug
 from support import DATASET
 
-from tools.testbed.polling import wait_until
 from tools.testbed.spec import DataPath
 
-OPEN_BUG = mark_open_bug("canary-of-another-transfer-is-not-supplied")
 
-
-@pytest.mark.parametrize("state_name", ["state", pytest.param("other-state", marks=OPEN_BUG)])
+@pytest.mark.parametrize("state_name", ["state", "other-state"])
 def test_wiped_member_fetches_its_canary(start_cluster, state_name):
     cluster = start_cluster(3, data_path=DataPath.LOOPBACK)
     shared_receiver, later_receiver, wiped_receiver = cluster.receivers
@@ -39,7 +33,4 @@ def test_wiped_member_fetches_its_canary(start_cluster, state_name):
     wipe_receivers(cluster, [wiped_receiver])
 
     wait_for_equal_records(cluster.receivers)
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: get_current_label(wiped_receiver) == "v2", "the canary is current", 20)
-    with expect_bug():
-        assert get_current_label(wiped_receiver) == "v2"
+    wait_for_current_label(wiped_receiver, "v2")

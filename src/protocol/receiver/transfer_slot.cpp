@@ -123,6 +123,10 @@ std::optional<TransferContext> TransferSlot::create_server_context(TransferId id
     for (const ObjectReference& recorded : state.list_voting_rosters()) {
       if (recorded.get_tag() == key.roster_tag) roster = recorded;
     }
+    for (const Signed<Announcement>& other : state.announcements) {
+      if (other.value.roster.get_tag() == key.roster_tag && is_equivalent_transfer(other.value, entry.value))
+        roster = other.value.roster;
+    }
     if (const std::optional<MemberIndex> self = follower_.find_own_index(roster)) {
       return TransferContext{context_.environment, entry, *self, follower_.build_topology(roster, entry.value.plan),
                              key.roster_tag};
@@ -152,6 +156,7 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
   });
   const std::array<size_t, 5> inputs{has_sender, is_supplying_, published_count, status && status->predecessor,
                                      status && status->is_aborted(latest_->value.phase)};
+  if (substitution_.poll(transfers_, timer)) reconciled_inputs_.reset();
   const Duration offer_interval = std::max(kMinOfferInterval, static_cast<int64_t>(name_count) * kSharedOfferInterval);
   if (follower_.poll(offer_interval, timer) || inputs != reconciled_inputs_) {
     if (std::exchange(published_count_, published_count) != published_count) follower_.request_save();
@@ -324,6 +329,8 @@ void TransferSlot::reconcile_dataset(bool has_sender, TimePoint now) {
       predecessor && !is_target(predecessor->value)) {
     targets.insert(targets.begin(), *predecessor);
   }
+  const bool may_substitute = !targets.empty() && !(has_sender && main_) && is_selected(targets.front().value);
+  substitution_.set_target(may_substitute ? &targets.front() : nullptr, state);
   select_standbys(targets, goal.undone_generation, has_sender && main_, now);
 
   for (const Signed<Announcement>& target : targets) {
@@ -489,6 +496,11 @@ void TransferSlot::select_standbys(const Announcements& targets, uint64_t undone
       is_fleet_entry(targets.back()) && targets.back().value.transfer == latest_->value.transfer) {
     selected[main_->get_id()] = &targets.back();
   }
+  const Signed<Announcement>* substitute = substitution_.find_substitute();
+  if (substitute) {
+    selected.erase(substitution_.get_target().transfer.id);
+    selected.try_emplace(substitute->value.transfer.id, substitute);
+  }
   if (is_supplying_ && supplied_->value.phase == TransferPhase::kActive &&
       (!latest_ || supplied_->value.generation > latest_->value.generation) &&
       supplied_->value.generation >= follower_.get_state().get_min_generation() &&
@@ -505,8 +517,9 @@ void TransferSlot::select_standbys(const Announcements& targets, uint64_t undone
     } else {
       transfer = &transfers_.emplace_back(context_, vote_, StoredTransfer{*announcement}, /*is_standby=*/true, now);
     }
-    if (const std::optional<ObjectReference> roster = find_substitute_roster(announcement->value);
-        roster && roster->get_tag() != transfer->get_key().roster_tag) {
+    const std::optional<ObjectReference> roster =
+        announcement == substitute ? substitution_.get_target().roster : find_substitute_roster(announcement->value);
+    if (roster && roster->get_tag() != transfer->get_key().roster_tag) {
       transfer->use_recorded_roster(follower_.build_topology(*roster, announcement->value.plan), roster->get_tag(),
                                     now);
     }

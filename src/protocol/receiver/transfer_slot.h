@@ -3,6 +3,7 @@
 #include <list>
 
 #include "protocol/receiver/held_transfer.h"
+#include "protocol/receiver/transfer_substitution.h"
 
 namespace treecast {
 
@@ -94,6 +95,7 @@ class TransferSlot {
   std::optional<std::array<size_t, 5>> reconciled_inputs_;  ///< Unset if reconciliation is due.
   bool lacks_transfer_ = false;                             ///< See VersionGoal. Until the next adoption.
   size_t published_count_ = 0;
+  TransferSubstitution substitution_;
   VersionGoal goal_;
 };
 
