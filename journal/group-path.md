@@ -35,6 +35,10 @@ busy AMD EPYC virtual machine, and wrote to tmpfs. The daemon was the source's, 
 
 ## What remains
 
+In `fanout_benchmark`, four daemons that forward to each other and serve ten receivers each take 2.0 s/GB each. With five receivers and only
+40 MB at 160 Mbit/s they took 3.1 to 3.3, against 2.1 to 2.4 in an earlier, quieter series without the ring. There every batch faults in
+new pages of the ring, and hardly any share a notice, so the ring may be a loss for a short, slow transfer.
+
 The daemon's profile is flat: copies 25%, wake-ups 11%, page faults 5%, and then the cold code of one wake-up for each batch. The first pass
 over the ring takes page faults, which inflates a run of 300 MB. A receiver spends about 19% on hashing, 8% on opening, 11% on `pread`, and
 much of the rest on writing to tmpfs.
@@ -50,4 +54,4 @@ each replica, every data packet searched them, the status file was rebuilt every
 
 A list of changed names would be exact, but each completion of a disk job would have to know its name, and one omission would be a hang.
 Instead, idle names and replicas are dormant, and a sweep visits them after any event, but sweeps are 1 ms apart for each name, up to a second.
-A message wakes its name at once. The ratio is now 1.00 (one run); `python3 -m bench.spool datasets` measures it.
+A message wakes its name at once. The ratio is now 1.00 in one run of that case, and 1.15 in one run of `python3 -m bench.spool datasets`.
