@@ -7,6 +7,8 @@ namespace {
 
 /// Under a cap, a request is for at most this much time, and a late one may make up for as much.
 constexpr Duration kPacingInterval = 50ms;
+/// Leaving a parent may bring a second copy across a link, so it takes more evidence than moving an overdue range.
+constexpr Duration kBehindDelay = 3 * kOverdueDelay;
 
 }  // namespace
 
@@ -27,9 +29,11 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
   for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
     const bool is_repair = (demand.group_stripes >> stripe & 1) != 0;
     lanes_[stripe].set_demand({.window = window_,
-                               .request_end = is_repair ? std::min(window_.end, demand.lost_ends[stripe]) : window_.end,
+                               .request_end = is_repair ? std::min(window_.end, demand.lost_ends[stripe])
+                                                        : std::min(window_.end, demand.horizon),
                                .known_end = demand.known_end,
                                .overdue_end = overdue_end_,
+                               .behind_end = behind_end_,
                                .is_repair = is_repair,
                                .is_backlogged = demand.is_backlogged});
   }
@@ -56,14 +60,19 @@ Offset Cursor::find_position() const {
 void Cursor::update_overdue_end(TimePoint now) {
   const Offset position = std::min(find_position(), window_.end);
   positions_.emplace_back(now, position);
-  while (positions_.size() > 1 && now - positions_[1].first >= kOverdueDelay) positions_.pop_front();
+  while (positions_.size() > 1 && now - positions_[1].first >= kBehindDelay) positions_.pop_front();
   // The stripes advance side by side, so they are out of step by one block of each in any case.
   const uint64_t cycle_size = context_.layout.get_run_size() * lanes_.size();
-  const auto [time, earlier_position] = positions_.front();
-  const Offset end = now - time >= kOverdueDelay ? std::min(earlier_position, position) : window_.begin;
-  // On a fast link, the window holds less than kOverdueDelay.
-  overdue_end_ =
-      std::max(Range{cycle_size, end}.size(), Range{std::max(window_.size() / 2, cycle_size), position}.size());
+  const auto find_passed_end = [&](Duration delay) {
+    Offset end = 0;
+    for (const auto& [time, earlier_position] : positions_) {
+      if (now - time >= delay) end = std::min(earlier_position, position);
+    }
+    // On a fast link, the window holds less than `delay`.
+    return std::max(Range{cycle_size, end}.size(), Range{std::max(window_.size() / 2, cycle_size), position}.size());
+  };
+  overdue_end_ = find_passed_end(kOverdueDelay);
+  behind_end_ = find_passed_end(kBehindDelay);
 }
 
 void Cursor::send_requests(const CursorDemand& demand, PollTimer& timer) {

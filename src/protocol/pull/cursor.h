@@ -8,6 +8,7 @@ namespace treecast {
 /// What a member fetches at one position of the log.
 struct CursorDemand {
   Range window;
+  Offset horizon = 0;                 ///< Only repairs are requested beyond it.
   Offset known_end = 0;               ///< See LaneDemand.
   uint32_t group_stripes = 0;         ///< Bit mask of the stripes that the group delivers.
   std::span<const Offset> lost_ends;  ///< For each of those stripes: the bytes that are missing below this were lost.
@@ -40,8 +41,9 @@ class Cursor {
   std::deque<Lane> lanes_;
   Range window_;
   uint32_t group_stripes_ = 0;
-  std::deque<std::pair<TimePoint, Offset>> positions_;  ///< Of the last kOverdueDelay, and the one before.
+  std::deque<std::pair<TimePoint, Offset>> positions_;  ///< Recent results of find_position().
   Offset overdue_end_ = 0;
+  Offset behind_end_ = 0;
   TimePoint review_time_ = kInfinitePast;
   TimePoint latest_review_time_ = kInfinitePast;
   Pacer pacer_;

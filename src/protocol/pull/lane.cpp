@@ -8,7 +8,7 @@ namespace {
 /// A holder that delivers nothing for this long, beyond its round trips, has failed, whatever it answers.
 constexpr Duration kDeliveryTimeout = 1200ms;
 /// A parent that lacks the bytes gets the time to replace such a holder of its own.
-constexpr Duration kStarvationTimeout = 2 * kDeliveryTimeout;
+constexpr Duration kStarvationTimeout = 3 * kDeliveryTimeout;
 
 bool has_credit(const Candidate& candidate) { return candidate.requested.count_values() < candidate.credit.get_size(); }
 
@@ -18,7 +18,7 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
   Candidate* const candidate = router_.handle_holdings(node, holdings, now);
   if (candidate == nullptr) return;
   const StripeRoute& route = holdings.route;
-  candidate->is_behind = route.position < demand_.overdue_end || (route.is_backlogged && !demand_.is_backlogged);
+  candidate->is_behind = route.position < demand_.behind_end || (route.is_backlogged && !demand_.is_backlogged);
 }
 
 void Lane::handle_delivery(MemberIndex node, Range range, Offset held_end, TimePoint now) {
@@ -106,7 +106,7 @@ void Lane::review_candidate(Candidate& candidate, TimePoint now) {
   }
   RangeSet unneeded = candidate.requested;
   for (Range rest : candidate.requested.get_ranges()) {
-    rest = rest.intersect({demand_.window.begin, demand_.request_end});
+    rest = rest.intersect({demand_.window.begin, demand_.is_repair ? demand_.request_end : demand_.window.end});
     for (Range range; !(range = missing_.find_first(rest)).empty(); rest.begin = range.end) unneeded.erase(range);
   }
   for (const Range range : unneeded.get_ranges()) cancel_requests(candidate, range);

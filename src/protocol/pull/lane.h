@@ -8,9 +8,10 @@ namespace treecast {
 /// What a member asks of one lane.
 struct LaneDemand {
   Range window;            ///< It has buffers for these bytes.
-  Offset request_end = 0;  ///< At most window.end. The group may still deliver the bytes from here on.
+  Offset request_end = 0;  ///< At most window.end.
   Offset known_end = 0;    ///< The bytes below this exist.
   Offset overdue_end = 0;  ///< Most stripes passed this offset some time ago.
+  Offset behind_end = 0;   ///< A node whose position is below this is behind.
   bool is_repair = false;
   bool is_backlogged = false;  ///< See StripeRoute.
 };

@@ -13,6 +13,11 @@ constexpr uint64_t kStorageBatchSize = 8 * kMiB;
 /// The share of a limit that unicast may use although the group's data takes all of it.
 constexpr double kMinUnicastShare = 0.05;
 
+/// Requests reach this far beyond the stored prefix, and at least two frames. On a slow link, later bytes would compete
+/// with those that the prefix needs.
+constexpr Duration kHorizon = 2500ms;
+constexpr uint64_t kMinHorizonSize = kMiB * 9 / 4;
+
 uint64_t compute_cycle_size(const StripeLayout& layout) { return layout.get_run_size() * layout.get_stripe_count(); }
 
 }  // namespace
@@ -22,8 +27,7 @@ PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, Liste
       replica_(replica),
       listener_(std::move(listener)),
       group_(context),
-      window_(replica, context.reuse_map,
-              std::max<uint64_t>(context.get_announcement().run_size, compute_cycle_size(context.layout) / 32)),
+      window_(replica, context.reuse_map, context.get_announcement().run_size),
       progress_(compute_cycle_size(context.layout), context.get_announcement().group.kind != GroupKind::kNone,
                 context.is_stream()),
       missing_(context, replica),
@@ -97,6 +101,9 @@ void PullFetcher::handle_payload(Offset offset, const Payload& payload) {
           ? replica_.adopt_payload(offset, payload)
           : replica_.adopt_payload(offsets.begin, payload.slice({offsets.begin - offset, offsets.end - offset}));
   count_arrival(offsets, new_size);
+  unicast_size_ += new_size;
+  // The horizon doubles with each round trip at the start.
+  peak_unicast_rate_ = std::max(peak_unicast_rate_, Rate::from_bytes(unicast_size_, kOverdueDelay));
   if (new_size > 0) listener_.handle_arrival(offsets);
 }
 
@@ -158,7 +165,9 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   const Rate cap =
       std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
 
+  const uint64_t horizon_size = std::max(peak_unicast_rate_.get_byte_count(kHorizon), kMinHorizonSize);
   CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
+                    .horizon = window_.get_live_window(horizon_size).end,
                     .known_end = get_known_end(timer.now),
                     .group_stripes = group_stripes,
                     .lost_ends = losses_.get_lost_ends(),
@@ -169,6 +178,7 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
                     .is_backlogged = backlog_.get_duration(timer.now) > 0s};
   CursorDemand backfill = live;
   backfill.window = window_.get_backfill_window();
+  backfill.horizon = window_.get_backfill_window(horizon_size).end;
   backfill.known_end = kMaxOffset;
   backfill.group_stripes = 0;
   backfill.max_rate = subtract_group_rate(cap);
@@ -261,7 +271,10 @@ void PullFetcher::sample_progress(TimePoint now) {
     min_round_trip_time = std::min(min_round_trip_time, round_trip_time);
     max_round_trip_time = std::max(max_round_trip_time, round_trip_time);
   }
-  window_.resize(std::clamp(context_.sender.rate, get_goodput(), get_goodput() * 2), max_round_trip_time);
+  window_.resize(get_group_stripes() == 0
+                     ? get_goodput()
+                     : std::max(get_goodput(), std::min(context_.sender.rate, group_.get_estimate().rate)),
+                 max_round_trip_time);
   replica_.set_buffer_capacity(window_.get_buffer_capacity());
 
   const ReplicaStatus& status = replica_.get_status();
@@ -291,6 +304,10 @@ void PullFetcher::sample_progress(TimePoint now) {
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
       .is_awaiting_local_job = status.is_awaiting_local_job};
   progress_.add_sample(sample);
+  const Rate unicast_rate = Rate::from_bytes(std::exchange(unicast_size_, 0), sample.interval);
+  unicast_rate_ = update_average(unicast_rate_, unicast_rate, sample.interval, kOverdueDelay);
+  peak_unicast_rate_ =
+      std::max(unicast_rate_, update_average(peak_unicast_rate_, unicast_rate_, sample.interval, kHorizon));
   backlog_.update(status.backlog_size > window_.get_size() / 2, now);
 
   const Cursor& first = puller_->get_first_cursor();

@@ -82,6 +82,9 @@ class PullFetcher final : public FetchEngine {
   ConditionTimer backlog_;  ///< Bytes that wait for storage fill half of the window.
   TimePoint sample_time_;
   uint64_t arrived_size_ = 0;  ///< Since sample_time_.
+  uint64_t unicast_size_ = 0;  ///< The part of arrived_size_ that was pulled.
+  Rate unicast_rate_;
+  Rate peak_unicast_rate_;
   uint64_t fetched_byte_count_ = 0;
 };
 

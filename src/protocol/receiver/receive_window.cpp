@@ -32,12 +32,12 @@ void ReceiveWindow::resize(Rate rate, Duration round_trip_time) {
   size_ = std::max({failover_size, repair_size, min_size_, size_ - size_ / 256});
 }
 
-Range ReceiveWindow::get_live_window() const {
+Range ReceiveWindow::get_live_window(uint64_t max_size) const {
   const ReplicaStatus& status = replica_.get_status();
   const Offset begin = status.live_range ? status.live_range->end : status.consumed_end;
   TREECAST_CHECK(begin >= status.consumed_end);
   // The frames that are stored beyond a gap need no RAM.
-  uint64_t remaining_size = size_;
+  uint64_t remaining_size = std::min(size_, max_size);
   for (Range gap{begin, begin};; remaining_size -= reuse_map_.count_transmitted(gap)) {
     gap = replica_.get_stored().find_first_gap({gap.end, kMaxOffset});
     const Offset end = reuse_map_.advance_offset(gap.begin, remaining_size);
@@ -45,9 +45,9 @@ Range ReceiveWindow::get_live_window() const {
   }
 }
 
-Range ReceiveWindow::get_backfill_window() const {
+Range ReceiveWindow::get_backfill_window(uint64_t max_size) const {
   const ReplicaStatus& status = replica_.get_status();
-  const uint64_t size = std::min(size_, get_buffer_capacity() - size_);
+  const uint64_t size = std::min({size_, get_buffer_capacity() - size_, max_size});
   if (!status.rejected.empty() && status.rejected.begin < status.consumed_end)
     return status.rejected.intersect({0, std::min(status.rejected.begin + size, status.consumed_end)});
   if (!status.live_range) return {};

@@ -17,9 +17,10 @@ class ReceiveWindow {
   /// Sizes the windows for data that arrives at `rate`, from parents that are up to `round_trip_time` away.
   void resize(Rate rate, Duration round_trip_time);
 
-  Range get_live_window() const;
+  /// These return the part that takes at most `max_size` bytes of RAM.
+  Range get_live_window(uint64_t max_size = kMaxOffset) const;
   /// Empty unless there is a hole.
-  Range get_backfill_window() const;
+  Range get_backfill_window(uint64_t max_size = kMaxOffset) const;
   /// Returns the part of `offsets` that may be buffered.
   Range find_acceptable(Range offsets) const;
 
