@@ -56,7 +56,8 @@ void Lane::review_requests(PollTimer& timer) {
       std::exchange(needed_offset_, missing_.find_first(stripe_, demand_.window.begin).begin);
   if (needed_offset_ != previous_offset) stall_ = {};
   const Urgency urgency = assess_urgency(timer.now);
-  if (urgency >= Urgency::kOverdue) penalize_stalled_supplier(timer.now);
+  if (needed_offset_ >= demand_.behind_end) checked_lag_size_ = 0;
+  if (urgency >= Urgency::kOverdue) penalize_late_supplier(timer.now);
   router_.poll({cursor_index_, needed_offset_}, urgency, timer);
   for (Candidate& candidate : router_.get_candidates()) review_candidate(candidate, timer.now);
   refused_.erase({0, needed_offset_});
@@ -76,24 +77,32 @@ Urgency Lane::assess_urgency(TimePoint now) {
   return is_overdue ? Urgency::kOverdue : Urgency::kFlowing;
 }
 
-void Lane::penalize_stalled_supplier(TimePoint now) {
-  for (Candidate& supplier : router_.get_candidates()) {
-    if (!supplier.requested.contains_value(needed_offset_)) continue;
-    const bool is_holder = supplier.holds(needed_offset_, now);
-    const Duration stall_time =
-        is_holder
-            ? std::min({stall_.get_duration(now), now - supplier.peer.get_data_time(), now - supplier.request_time})
-            : std::min(stall_.get_duration(now), now - supplier.request_time);
-    if (stall_time < (is_holder ? kDeliveryTimeout : kStarvationTimeout) + 4 * supplier.peer.get_round_trip_time())
-      return;
-    if (!is_holder && !find_holder(needed_offset_, &supplier, now, [](const Candidate&) { return true; })) return;
-    context_.write_log(LogLevel::kDebug, "{} does not deliver log offset {}",
-                       context_.get_name(supplier.peer.get_node()), needed_offset_);
-    supplier.penalize(now);
-    cancel_requests(supplier, {0, kMaxOffset});
-    if (is_holder) supplier.peer.close_connection();
+bool Lane::check_lag(TimePoint now) {
+  const uint64_t lag_size = Range{needed_offset_, demand_.behind_end}.size();
+  if (lag_size == 0 || now < lag_check_time_) return false;
+  lag_check_time_ = now + kDeliveryTimeout;
+  return lag_size >= std::exchange(checked_lag_size_, lag_size);
+}
+
+void Lane::penalize_late_supplier(TimePoint now) {
+  std::deque<Candidate>& candidates = router_.get_candidates();
+  const auto supplier = std::ranges::find_if(
+      candidates, [&](const Candidate& other) { return other.requested.contains_value(needed_offset_); });
+  if (supplier == candidates.end()) return;
+  const Duration stall_time =
+      std::min(stall_.get_duration(now), now - supplier->request_time) - 4 * supplier->peer.get_round_trip_time();
+  if (supplier->holds(needed_offset_, now)) {
+    const bool is_stuck = std::min(stall_time, now - supplier->peer.get_data_time()) >= kDeliveryTimeout;
+    if (!is_stuck && !check_lag(now)) return;
+    if (is_stuck) supplier->peer.close_connection();
+  } else if (stall_time < kStarvationTimeout ||
+             !find_holder(needed_offset_, &*supplier, now, [](const Candidate&) { return true; })) {
     return;
   }
+  context_.write_log(LogLevel::kDebug, "{} holds up log offset {}", context_.get_name(supplier->peer.get_node()),
+                     needed_offset_);
+  supplier->penalize(now);
+  supplier->request_time = now;
 }
 
 void Lane::review_candidate(Candidate& candidate, TimePoint now) {
@@ -188,7 +197,7 @@ void Lane::send_request(const Assignment& assignment, TimePoint now) {
 
 Candidate* Lane::find_holder(Offset offset, const Candidate* excluded, TimePoint now, const auto& predicate) {
   const auto get_rank = [&](const Candidate& candidate) {
-    return std::tuple(now < candidate.penalty_end, candidate.is_behind, candidate.get_distance());
+    return std::tuple(now < candidate.penalty_end, candidate.get_distance(), candidate.is_behind);
   };
   Candidate* best = nullptr;
   for (Candidate& candidate : router_.get_candidates()) {
@@ -214,7 +223,7 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
   const bool is_held = is_routed && parent->holds(offset, now);
   const bool is_overdue = offset < demand_.overdue_end || stall_.get_duration(now) >= kOverdueDelay;
   Candidate* first = find_holder(offset, nullptr, now, [&](const Candidate& other) {
-    if (is_routed && other.is_demoted(now) && (is_held || !is_overdue)) return false;
+    if (is_routed && now < other.penalty_end && (is_held || !is_overdue)) return false;
     return other.get_distance() < parent_distance || (other.get_distance() == parent_distance && !is_held);
   });
   if (!first && demand_.is_repair && parent &&
@@ -231,7 +240,8 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
       })) {
     return holder;
   }
-  Candidate* const alternative = first->holds(offset, now) ? router_.find_alternative(*first, offset, now) : nullptr;
+  if (!first->holds(offset, now)) return nullptr;
+  Candidate* const alternative = router_.find_alternative(*first, offset, now);
   return alternative && has_credit(*alternative) ? alternative : nullptr;
 }
 

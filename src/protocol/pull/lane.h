@@ -11,9 +11,9 @@ struct LaneDemand {
   Offset request_end = 0;  ///< At most window.end.
   Offset known_end = 0;    ///< The bytes below this exist.
   Offset overdue_end = 0;  ///< Most stripes passed this offset some time ago.
-  Offset behind_end = 0;   ///< A node whose position is below this is behind.
+  Offset behind_end = 0;   ///< The same for a longer time, which justifies a second copy across a link.
   bool is_repair = false;
-  bool is_backlogged = false;  ///< See StripeRoute.
+  bool is_backlogged = false;  ///< Bytes wait for this member's storage, so a backlogged parent is no slower than it.
 };
 
 /// Fetches one stripe at one cursor. Each missing range goes to the parent, as far as that has credit, unless a nearer
@@ -59,12 +59,14 @@ class Lane {
 
  private:
   Urgency assess_urgency(TimePoint now);
+  /// Returns true, at most once in a timeout, if the lane is behind the others and has not gained on them.
+  bool check_lag(TimePoint now);
   /// Penalizes the node that holds up the first missing byte, if that byte is known to be somewhere.
-  void penalize_stalled_supplier(TimePoint now);
+  void penalize_late_supplier(TimePoint now);
   void review_candidate(Candidate& candidate, TimePoint now);
   void cancel_requests(Candidate& candidate, Range bounds);
   Candidate* select_supplier(Range range, TimePoint now);
-  /// The nearest node but `excluded` that holds `offset` and satisfies `predicate`. Demoted ones come last.
+  /// The nearest node but `excluded` that holds `offset` and satisfies `predicate`. Penalized ones come last.
   Candidate* find_holder(Offset offset, const Candidate* excluded, TimePoint now, const auto& predicate);
   /// A node of this site that receives the group too, and so has probably not lost the same packets.
   Candidate* find_site_peer(TimePoint now);
@@ -81,6 +83,8 @@ class Lane {
   Offset next_offset_ = 0;   ///< The stripe has no missing byte below this that is not requested.
   bool is_blocked_ = false;  ///< Nobody can take the range at next_offset_.
   ConditionTimer stall_;
+  TimePoint lag_check_time_ = kInfinitePast;
+  uint64_t checked_lag_size_ = 0;
 };
 
 }  // namespace treecast

@@ -155,7 +155,6 @@ void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
     candidate.peer.add_need(need, timer.now);
     timer.schedule(candidate.peer.get_retry_time(timer.now));
   }
-  is_alternative_needed_ = false;
 }
 
 std::optional<Duration> LaneRouter::get_query_interval(const Candidate& candidate, Urgency urgency,
@@ -165,8 +164,7 @@ std::optional<Duration> LaneRouter::get_query_interval(const Candidate& candidat
   if (!is_in_use && !is_searching) {
     if (candidate.kind == CandidateKind::kNeighbour || candidate.peer.get_node() == kSenderIndex) return std::nullopt;
     const bool is_near = parent_ && candidate.get_distance() <= parent_->get_distance();
-    const bool is_next =
-        candidate.kind == CandidateKind::kPredecessor && (state_ == State::kPending || is_alternative_needed_);
+    const bool is_next = candidate.kind == CandidateKind::kPredecessor && state_ == State::kPending;
     if (!is_next && (urgency == Urgency::kIdle || !is_near)) return std::nullopt;
   }
   // Answers change most just after a failure, while every member near it selects a new parent.
@@ -188,12 +186,10 @@ bool LaneRouter::draw_sender_query() const {
 }
 
 Candidate* LaneRouter::find_alternative(const Candidate& slow, Offset offset, TimePoint now) {
-  is_alternative_needed_ = true;
   for (Candidate& candidate : candidates_) {
     if (candidate.kind != CandidateKind::kPredecessor) break;
-    if (&candidate == &slow) continue;
+    if (&candidate == &slow || candidate.get_distance() > slow.get_distance()) continue;
     if (can_wait_at(candidate, now) || (candidate.holds(offset, now) && !candidate.is_demoted(now))) return &candidate;
-    if (!candidate.route && candidate.peer.is_reachable(now)) break;
   }
   return nullptr;
 }

@@ -66,7 +66,7 @@ class LaneRouter {
   Candidate* handle_holdings(MemberIndex node, const StripeHoldings& holdings, TimePoint now);
   /// Selects the parent, and sends the queries that are due.
   void poll(const Need& need, Urgency urgency, PollTimer& timer);
-  /// Returns the candidate after `slow` that should supply what `slow` cannot, or nullptr while that is unknown.
+  /// Returns the first other predecessor, no farther than `slow`, that can supply `offset`, or nullptr.
   Candidate* find_alternative(const Candidate& slow, Offset offset, TimePoint now);
 
   std::deque<Candidate>& get_candidates() { return candidates_; }
@@ -102,7 +102,7 @@ class LaneRouter {
   std::optional<CandidateKind> added_kind_;
   Candidate* parent_ = nullptr;
   State state_ = State::kPending;
-  bool is_alternative_needed_ = false;     ///< Since the last poll().
+
   TimePoint change_time_ = kInfinitePast;  ///< Of parent_, or when the lane became overdue.
   Urgency urgency_ = Urgency::kIdle;
   TimePoint sender_draw_time_ = kInfinitePast;

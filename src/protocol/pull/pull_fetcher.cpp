@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/pull/pull_service.h"
+
 namespace treecast {
 namespace {
 
@@ -175,7 +177,7 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
                     .max_site_rate = announcement.max_site_rate < kUnlimitedRate
                                          ? subtract_group_rate(announcement.max_site_rate * payload_share)
                                          : kUnlimitedRate,
-                    .is_backlogged = backlog_.get_duration(timer.now) > 0s};
+                    .is_backlogged = status.backlog_size > window_.get_size() / 8};
   CursorDemand backfill = live;
   backfill.window = window_.get_backfill_window();
   backfill.horizon = window_.get_backfill_window(horizon_size).end;
@@ -313,9 +315,11 @@ void PullFetcher::sample_progress(TimePoint now) {
   const Cursor& first = puller_->get_first_cursor();
   const uint64_t offered_size = count_obtainable_bytes(first, find_reference_distance(now), now);
   const bool is_backfill_capped = status.live_range && !context_.sender.rate.is_zero() && group_stripes != 0;
-  is_slow_ = (offered_size > compute_cycle_size(context_.layout) && !is_backfill_capped) || progress_.is_overloaded() ||
-             backlog_.get_duration(now) > 0s ||
-             (progress_.is_slow() && progress_.get_backlog_limit().cause == RateLimitCause::kStorage);
+  const bool is_storage_slow = progress_.is_slow() && progress_.get_backlog_limit().cause == RateLimitCause::kStorage;
+  if ((offered_size > compute_cycle_size(context_.layout) && !is_backfill_capped) || progress_.is_overloaded() ||
+      backlog_.get_duration(now) > 0s || is_storage_slow) {
+    slow_end_ = now + kRefreshInterval;
+  }
   is_data_expired_ =
       std::ranges::any_of(first.get_lanes(), [&](const Lane& lane) { return lane.get_router().is_data_expired(now); });
   if (!is_lagging() || was_lagging) return;

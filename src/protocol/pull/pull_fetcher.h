@@ -44,7 +44,7 @@ class PullFetcher final : public FetchEngine {
   bool has_small_path() const override;
   uint32_t get_group_packet_size() const override;
   bool is_data_expired() const override { return is_data_expired_ && needs_data(); }
-  bool is_slow() const override { return is_slow_ && needs_data(); }
+  bool is_slow() const override { return sample_time_ < slow_end_ && needs_data(); }
   std::optional<Rate> get_backlogged_rate() const override { return progress_.get_backlogged_rate(); }
   bool is_lagging() const override { return progress_.is_lagging() && needs_data(); }
   uint64_t get_fetched_byte_count() const override { return fetched_byte_count_; }
@@ -77,7 +77,7 @@ class PullFetcher final : public FetchEngine {
   uint32_t packet_size_ = kMaxPacketSize;
   std::optional<uint32_t> final_packet_size_;  ///< Outlasts a change of the parent.
   bool is_group_oversized_ = false;
-  bool is_slow_ = false;
+  TimePoint slow_end_ = kInfinitePast;  ///< What peers offer is known only as of their latest answers.
   bool is_data_expired_ = false;
   ConditionTimer backlog_;  ///< Bytes that wait for storage fill half of the window.
   TimePoint sample_time_;
