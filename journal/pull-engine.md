@@ -1,0 +1,90 @@
+# The pull engine
+
+## The problem
+
+At 5,000 receivers, release 0.4.0 left the machines idle half of the time, and one starved machine tripled the time to the verdict. A member paid
+for timers by the second, every path shared the sender's one rate, and nobody knew who was already fetching a byte. Three attempts to improve
+those rules had left all three causes, so `src/protocol/pull` replaces the mechanism. It runs beside the old engine until it passes every test
+of a promise.
+
+```
+TREECAST_ENGINE=datagram build/treecast-sim score --case '*-relay'    # also `run` and `fuzz`, and sim_test
+TREECAST_ENGINE=tcp /usr/bin/python3 -m pytest tests/process/test_scenarios.py
+```
+
+All figures are **simulated**, one seed each, unless they say otherwise. Ratios are over `treecast-sim score`'s lower bound.
+
+## The structure
+
+| Part | Job |
+| --- | --- |
+| `PullServer`, `PullClient` | Sends what a member has requested once it is available, and answers queries. Has no policy |
+| `Peer` | One node's liveness and connection |
+| `LaneRouter` | Selects the parent of one stripe: the node at which requests may wait |
+| `Lane` | Assigns the stripe's missing ranges to nodes, within their `Credit`, and cancels overdue ones |
+| `Cursor` | Compares the lanes with each other, and applies the rate caps |
+| `Puller`, `PullFetcher` | The live and the back-fill cursor; the group, the windows and the rate floor |
+
+## Where it departs from the plan, and why
+
+| Plan | Built | Why |
+| --- | --- | --- |
+| Whole frames rotate over the stripes | Blocks of 250 kB at fixed log offsets | A request can name bytes whose frame does not exist yet, so no header has to travel first. A head needs 670 ms to send a 1 MiB frame to eight children at 100 Mbit/s, which is 3% of the shaped benchmark. The cost is one aligning copy before a direct write; [receiver-write-path.md](receiver-write-path.md) has its size |
+| A scope's head grants leases | The node outside the scope names the members that already fetch from it | Everyone who would cross asks that node anyway, and it sees who really fetches. There is no head to lose, and a member without a path never holds a lease. Members that cross in the same 100 ms take a duplicate until their next query. A budget for all transfers of a site will still need one holder |
+| Peers announce what they hold | A member asks, by datagram, when a lane is late, and every 1.5 s otherwise. Each record says how far its server is | Nothing is sent for each block to nodes that do not need it. A datagram does not wait behind data or a TCP timeout, and needs no connection to each candidate |
+| Small losses are repaired by datagram | By the same requests | One mechanism. At 1% loss, the group cases are as fast as before |
+
+No cycle of waiting requests forms. A request waits at an earlier member of the stripe's order, or at one that imports the stripe into a scope
+that both share. Take the widest such forward edge of a cycle: the importer's own edge leaves that scope, so it leads backwards, to a member before the
+whole scope, and a return would need a wider forward edge. `StripeRoute::detour` keeps an importer from returning to a predecessor that waits for it.
+
+## What each change gained
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| Requests reach 2.5 s beyond the prefix, and at least two frames, instead of 6 MB | `narrow-site-link`: verdict; stall | 2.50; 26 s | 1.26; 7.3 s |
+| | `slow-local-members-relay`: stall | 10.8 s | 4.2 s |
+| A parent counts as behind after 0.9 s instead of 0.3 s | `32x100mbit-loss0-relay`: copies from the sender; moves for each member | 1.13; 30 | 1.03; 0.2. The verdict went from 1.16 to 1.32, and with 1% loss from 1.21 to 1.15 |
+| A near holder beats a far one even if it is behind; a backlogged parent is left only by a member without a backlog; a slow stripe crosses a link later | `starved-host-relay`: copies into the starved host; verdict | 3.45; 56.1 s | 1.17; 52.3 s |
+| A supplier whose lane keeps falling behind is penalized | A root with a tenth of the upload; 10.5 s are possible | 146 s | 11.2 s. Giving only the excess to a farther node took 16.6 s, because the oldest blocks still went to the slow one |
+
+The first row's timeout for a starved parent also rose, from 2.4 to 3.6 s.
+
+## The open problem: every upload is full
+
+With equal links and no multicast, every head forwards exactly as much as its link carries, so any idle moment is lost for good. The old engine
+sends all stripes at one rate just below the links'. Independent connections share an uplink unevenly instead. A stripe that gets more than its eighth
+cannot be forwarded, one that gets less idles its heads, and the horizon then stops everyone.
+
+100 MB to 32 members at 100 Mbit/s, where 8.5 s are possible and the old engine takes 8.83:
+
+| Variant | Blocks of 250 kB | 64 kB | 16 kB |
+| --- | --- | --- | --- |
+| As built | 10.16 | 9.95 | 10.14 |
+| `--max-rate 93mbit`, which allows 9.1 s | 10.13 | 9.15 | |
+| `--max-rate 98mbit` | | **8.74** | **8.66** |
+| Queues of 4 MB instead of 250 kB | 10.93 | | |
+| Downlinks of 1 Gbit/s | 10.11 | | |
+| A send buffer of 100 kB, for back-pressure from the uplink | 11.57 | 10.43 | |
+| Each server keeps its backlogged clients within 100 kB of each other | 9.88 | **8.99** with 1% loss | |
+| The same, with records of 8 ms instead of 25 | 10.03 | 9.71 with 1% loss | |
+
+- The uplinks are the cause, and neither the downlinks nor the queues' size.
+- An even, smooth sender is enough: everything below it is then limited by its input. Blocks of 250 kB are not smooth at this rate, since one of
+  them is 160 ms of a head's link.
+- Keeping clients in step works without an estimate, because the slowest connection's controller then serves for all. It is not built, since a client
+  with a slow link of its own would hold up the others. The next thing to try is to hold a client back only while all connections of the server see a
+  queue, with blocks that scale with the dataset's size.
+- Without any reaction to lag, the 250 MB case took 1.51 instead of 1.16, so moving overdue ranges does help.
+- I first blamed the first version of the congestion controller. Its replacement changed little.
+- **Real processes** over TCP with BBR took 1.47 T1 in `32x100mbit-loss1`, in one run on saturated CPUs, and 1.65 at 50 Mbit/s. TCP's acknowledgments also
+  share the full links, so it may be the wrong connection for slow ones.
+
+## Not done
+
+- A member does not yet consult its own base when its peers have lost the reuse map.
+- The group still has the old engine's four controllers, less the roots' limits, and no window holds it back. It does not try relay when only
+  multicast is policed, and a lagging member does not retry it before `--min-rate` ejects it.
+- With one stripe, there is no other lane to compare with, so a slow parent stays.
+- `--max-site-rate` is divided among the stripes by their importers, for each transfer and cursor.
+- Reports still use the old bindings.
