@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from installation import JOB_USER_ID, SERVICE_USER_ID, build_user_wrapper, transfer_ownership
@@ -27,6 +28,33 @@ def mount_data_disk(cluster, receiver, file_system, size_bytes=320 * MB, mount_o
     disk = mount_loop_disk(receiver.data_directory, image_path, file_system, size_bytes, mount_options, format_options)
     cluster.resources.enter_context(disk)
     return image_path
+
+
+class DiskCounters:
+    """Those of the block device that holds `directory`, since this object's creation."""
+
+    SECTOR_SIZE = 512
+
+    def __init__(self, directory):
+        device = directory.stat().st_dev
+        self.path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        self.initial_values = self.path.read_text().split()
+
+    def get_increase(self, field_index):
+        return int(self.path.read_text().split()[field_index]) - int(self.initial_values[field_index])
+
+    def count_read_requests(self):
+        return self.get_increase(0)
+
+    def count_read_bytes(self):
+        return self.get_increase(2) * self.SECTOR_SIZE
+
+
+def build_bind_wrapper(cluster, path, text):
+    """Returns a command that execs its arguments in a mount namespace in which the file `path` holds `text`."""
+    replacement_path = cluster.directory / Path(path).name
+    replacement_path.write_text(text)
+    return ["unshare", "--mount", "sh", "-c", f'mount --bind "$0" {path} && exec "$@"', replacement_path]
 
 
 def copy_binary(cluster):

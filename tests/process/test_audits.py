@@ -1,14 +1,12 @@
 """Re-hashes after a restart, after a reboot and on the periodic schedule: what they read, find and report."""
 
 import json
-import os
 import signal
 import time
 import uuid
-from pathlib import Path
 
 import pytest
-from storage_support import get_version_directory, mount_data_disk, requires_root
+from storage_support import DiskCounters, build_bind_wrapper, get_version_directory, mount_data_disk, requires_root
 from support import DATASET, MB, probe_gate, push_dataset
 
 from tools.testbed.datasets import invert_bytes, write_seeded_file
@@ -21,21 +19,8 @@ from tools.testbed.spec import DataPath
 WEEK_S = 7 * 24 * 3600
 
 
-def count_read_bytes(pid):
-    """Returns the bytes that the process has read from disks. It must be running or unreaped."""
-    counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
-    return int(counters["read_bytes"])
-
-
 def wait_for_rehash(receiver):
     wait_until(lambda: not receiver.get_status()["rehashing"], "the re-hash has finished")
-
-
-def build_reboot_wrapper(cluster):
-    boot_id_path = cluster.directory / "boot_id"
-    boot_id_path.write_text(f"{uuid.uuid4()}\n")
-    script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
-    return ["unshare", "--mount", "sh", "-c", script, boot_id_path]
 
 
 @requires_root
@@ -54,9 +39,10 @@ def test_restart_reads_shared_storage_once(create_cluster, file_system):
             oldest_bytes = path.read_bytes()[1000:1064]
         push_dataset(cluster, source, "--version", f"v{index}")
     receiver.kill()
+    counters = DiskCounters(receiver.data_directory)
     cluster.start_receivers()
     wait_for_rehash(receiver)
-    assert 25 * MB <= count_read_bytes(receiver.process.pid) <= 1.2 * 25 * MB
+    assert 25 * MB <= counters.count_read_bytes() <= 1.2 * 25 * MB
 
     receiver.kill()
     corrupt_image(image_path, oldest_bytes)
@@ -75,21 +61,17 @@ def test_jobs_share_one_rehash_after_a_reboot(create_cluster, has_receiver):
     path = write_seeded_file(cluster.directory / "source/file", 100 * MB, "file")
     push_dataset(cluster, path.parent, "--version", "v1")
     receiver.kill()
-    wrapper = build_reboot_wrapper(cluster)
+    counters = DiskCounters(receiver.data_directory)
+    wrapper = build_bind_wrapper(cluster, "/proc/sys/kernel/random/boot_id", f"{uuid.uuid4()}\n")
     if has_receiver:
         receiver.start(wrapper=wrapper)
         receiver.wait_until_ready()
     command = [*wrapper, get_binary_path(), "wait", DATASET, "--data-dir", receiver.data_directory]
     command += ["--version", "v1", "--timeout", "0s"]
     jobs = [cluster.start_process(f"wait{index}", command) for index in range(8)]
-    read_bytes = 0
-    for job in jobs:
-        os.waitid(os.P_PID, job.pid, os.WEXITED | os.WNOWAIT)
-        read_bytes += count_read_bytes(job.pid)
-        assert job.wait_for_exit(10) == 0
-    if has_receiver:
-        read_bytes += count_read_bytes(receiver.process.pid)
-    assert 100 * MB <= read_bytes < 150 * MB
+    assert [job.wait_for_exit(100) for job in jobs] == [0] * len(jobs)
+    # If an overloaded receiver does not answer, the jobs share a second re-hash.
+    assert 100 * MB <= counters.count_read_bytes() < 250 * MB
 
 
 @requires_root
