@@ -23,15 +23,15 @@ written for this comparison, so a production one may do better; its result at 2 
 | Goodput, % | CUBIC | BBR, loss limit 2% | BBR, 10% | One window, cut by delay at a loss | Chosen |
 | --- | --- | --- | --- | --- | --- |
 | mesh, 1 Gbit/s | 97.5 | 93.8 | 93.5 | 98.9 | 98.0 |
-| The same, 1% loss | 92.2 | 87.8 | 88.5 | 97.8 | 97.8 |
-| The same, hosts paused for 10 ms in every 200 | 38.8 | 74.2 | 86.2 | 95.8 | 96.7 |
+| The same, 1% loss | 92.2 | 87.8 | 88.5 | 97.8 | 98.0 |
+| The same, hosts paused for 10 ms in every 200 | 38.8 | 74.2 | 86.2 | 95.8 | 97.0 |
 | 8x, 1 Gbit/s, 80 ms, 1% loss | 1.7 | 82.6 | 80.6 | 100 | 100 |
 | The same, 5% loss | 0.7 | 3.9 | 80.4 | 100 | 100 |
 | 8x, 10 Gbit/s, 300 ms | 88.7 | 94.2 | 98.4 | 99.8 | 99.6 |
-| 8x, 100 Mbit/s, 2 s | 94.7 | 51.3 | 50.8 | 100 | 99.5 |
-| 8x, 1 Gbit/s, 80 ms, queue of 256 KiB | 57.3 | 81.8 | 90.2 | 79.3 | 97.9 |
-| Share of a CUBIC flow beside 8x, four or five paths | 10 to 15 | 1 to 22 | 1 to 25 | 4 to 22 | 43 to 58 |
-| Queue of 64 MiB at 100 Mbit/s, 8x: delay in ms | 471 | 39 | 39 | 244 | 24 |
+| 8x, 100 Mbit/s, 2 s | 94.7 | 51.3 | 50.8 | 100 | 99.7 |
+| 8x, 1 Gbit/s, 80 ms, queue of 256 KiB | 57.3 | 81.8 | 90.2 | 79.3 | 96.6 |
+| Share of a CUBIC flow beside 8x, five paths | 10 to 15 | 1 to 22 | 1 to 25 | 4 to 22 | 47, 46, 29, 62, 67 |
+| Queue of 64 MiB at 100 Mbit/s, 8x: delay in ms | 471 | 39 | 39 | 244 | 20 |
 | Polls per MB: mesh, 1 Gbit/s | 27 | 102 | 102 | 27 | 36 |
 
 Neither published candidate reaches 97% at 1% loss. The chosen one has the structure of Compound TCP, with other parts: the larger of a
@@ -42,10 +42,11 @@ Each rule came from a failure:
 | Rule | Without it |
 | --- | --- |
 | The rate of random loss is sampled only while the queue is empty | It was sampled after each reduction. Eight connections took each other's overflow for random loss, and settled at 10% to 15% of it |
-| After a loss, the target delay is at most a third of the longest queue seen | The target exceeded a queue of 20 ms at 100 Mbit/s: 9.7% overflow instead of 0.01%, and TCP kept 2% to 19% |
-| That limit never expires | It expired after 30 s. An overflow rarely hits a given connection, so most ran without it, and TCP kept 31% to 66% instead of 43% to 58% |
+| After an overflow, the target delay is at most a third of the longest queue seen | The target exceeded a queue of 20 ms at 100 Mbit/s: 9.7% overflow instead of 0.01%, and TCP kept 2% to 19% |
+| That limit never expires | It expired after 30 s. An overflow rarely hits a given connection, so most ran without it: TCP kept 31% at 80 ms, and 47% in the first run without the expiry. Later seeds gave 27% to 45%, so this gain is within the noise |
+| That longest queue counts as at least 15 ms | With 5 ms of jitter and 1% loss, the target fell below the jitter, and two of eight seeds carried 17% and 48%. Now the worst of twelve carries 78%. The price: 92% to 94% instead of 97% in a mesh at 10 Gbit/s with queues of 1 MiB |
 | The window changes by half in 100 ms at most | It changed that much in a round trip, and oscillated: 88.8% in the mesh instead of 96.5%. Faster growth was my first guess at the mesh's shortfall, and made it worse |
-| CUBIC's window is scaled by stripes^-1.5, and keeps 0.6 at a loss | Scaled by 1/8 and keeping 0.7, it left TCP 22% at 1 Gbit/s; scaled by 1/25, 54% |
+| CUBIC's window is scaled by stripes^-1.75, and keeps 0.6 at a loss | Scaled by 1/8 and keeping 0.7, it left TCP 22% at 1 Gbit/s. At 100 Mbit/s and 20 ms, three seeds: 35% to 38% with the exponent 1.5, and 43% to 52% with 1.75 |
 | A burst takes half of the target delay, and feedback comes 16 times in a large window | One connection at 100 Mbit/s and 80 ms took its own bursts for a queue: 85%. The first rule gave 92%, and the second, with a pacing gain of 1.05 instead of 1.1, 99.9% |
 | The target falls with the square root of the rate | Not tried alone. With a fixed target, the slowest of eight connections had 14% to 37% of the mean in several cases |
 
@@ -55,8 +56,12 @@ but left TCP only 30% to 41% on three paths. It stays at 400.
 ## What remains
 
 - **Policers and full queues at low rates.** A policer shows no delay, so its loss looks random up to 10%. With a burst of 30 kB and a round trip of 0.2 ms, it drops
-  14% to 18% of the packets, and eight connections overflow 64 kB at 4 Mbit/s by 5% to 10%. Goodput stays above 94%, but TCP would starve there.
-- **Fairness in a saturated mesh.** The slowest connection has 22% to 82% of the mean over a second.
+  12% to 14% of the packets, and eight connections overflow 64 kB at 4 Mbit/s by 8% to 15%. Goodput stays above 94%, but TCP would starve there.
+- **Fairness in a saturated mesh.** The slowest connection has 24% to 82% of the mean over a second, and as little as 12% under 20 ms of jitter.
 - **TCP on the sender's own FIFO queue** keeps about 14%: Linux holds only three of its batches there.
 - **A route that gets longer** looks like a queue for up to a minute.
-- **A single connection** of a transfer with eight stripes, as in a catch-up from one peer, yields to TCP: it keeps 4% to 37%.
+- **A single connection** of a transfer with eight stripes, as in a catch-up from one peer, yields to TCP: it kept 4% to 37% with a scale of 1/25.
+- **CPU time at low rates** (measured: a relay to 12 receivers on loopback, 1,500-byte packets, one run). A receiver takes 7.7 s/GB at 80 Mbit/s and 3.6 at 800,
+  a ratio of 2.1 where the goal is 1.5. It wakes seven times for each 256 KiB. A trace of its system calls shows why: the sender's pacing delivers a run in two
+  records 10 ms apart, each request gets an acknowledgment, and the engine's queries have timers. Removing the wake-up coalescer changed nothing (6.4 and 5.9 s/GB with
+  it, 6.5 and 6.0 without). A request that is not urgent could go without its acknowledgment, which would save about one wake-up in five.

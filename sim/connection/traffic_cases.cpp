@@ -76,6 +76,16 @@ void add_noise_cases(CaseList& list) {
   }
 }
 
+/// The estimates of delay must not drift during a push of many minutes.
+void add_endurance_cases(CaseList& list) {
+  for (const uint32_t flow_count : {1, 8}) {
+    TrafficCase& traffic = list.add_case("ten-minutes+jitter+loss1", flow_count, 100, 40ms);
+    traffic.link.loss = 0.01;
+    traffic.link.jitter = 5ms;
+    traffic.duration = 10min;
+  }
+}
+
 void add_tcp_cases(CaseList& list) {
   for (const uint32_t flow_count : {1, 8}) {
     for (const auto& [mbit, round_trip, queue] :
@@ -104,7 +114,7 @@ void add_latency_cases(CaseList& list) {
 
 std::vector<TrafficCase> list_traffic_cases() {
   CaseList list;
-  for (const auto add_cases : {add_loss_cases, add_queue_cases, add_noise_cases, add_tcp_cases, add_latency_cases}) {
+  for (const auto add_cases : {add_loss_cases, add_queue_cases, add_noise_cases, add_endurance_cases, add_tcp_cases, add_latency_cases}) {
     add_cases(list);
   }
   return list.cases;

@@ -13,8 +13,10 @@ constexpr double kDelayScale = 400;
 constexpr double kMinDelayScale = 12;
 /// Of the base round trip. Adds to the target, so that noise on a long path is not taken for a queue.
 constexpr double kRoundTripShare = 1.0 / 16;
-/// Of the longest queue. Bounds the target on a path that loses packets, whose queue may hold no more.
+/// Of the longest queue. Bounds the target once the queue has overflowed, as it may hold no more.
 constexpr double kPeakDelayShare = 1.0 / 3;
+/// A lower peak may be only jitter, which no reduction of the window removes.
+constexpr Duration kMinPeakDelay = 15ms;
 /// The window changes by at most kMaxGain in a round trip or in this time, so that bursts and pauses average out.
 constexpr Duration kMinRoundDuration = 100ms;
 constexpr double kMaxGain = 0.5;
@@ -38,7 +40,6 @@ void CongestionController::handle_outcomes(const PacketOutcomes& outcomes, Durat
                                            TimePoint now) {
   round_trip_ = round_trip;
   if (outcomes.delay) queue_.add_sample(*outcomes.delay, round_trip, now);
-  has_lost_data_ |= sum_sizes(outcomes.lost, kInfinitePast) > 0;
   update_target_delay();
 
   // Packets that were sent before a reduction say nothing about its effect.
@@ -46,6 +47,7 @@ void CongestionController::handle_outcomes(const PacketOutcomes& outcomes, Durat
   const double limited_size = sum_sizes(outcomes.acknowledged, reduction_time_, limited_time_);
   losses_.add_packets(acknowledged_size / segment_size, sum_sizes(outcomes.lost, reduction_time_) / segment_size,
                       queue_.get_queue_delay() < target_delay_ / 4);
+  has_overflowed_ |= !losses_.has_random_loss() && sum_sizes(outcomes.lost, kInfinitePast) > 0;
   cubic_.handle_losses(outcomes.lost, now);
   cubic_.grow(std::min(limited_size / window_, 1.0), round_trip, now);
 
@@ -58,6 +60,7 @@ void CongestionController::handle_outcomes(const PacketOutcomes& outcomes, Durat
     window_ = plateau_ * kDecreaseFactor;
     phase_ = Phase::kSearching;
     reduction_time_ = now;
+    has_overflowed_ = true;
   } else if (excess > 0) {
     plateau_ = window_ *= 1 - kMaxGain * std::min(excess, 1.0) * count_rounds(acknowledged_size);
     phase_ = Phase::kTrackingDelay;
@@ -72,8 +75,8 @@ void CongestionController::handle_outcomes(const PacketOutcomes& outcomes, Durat
 void CongestionController::update_target_delay() {
   const double inverse_rate = to_seconds(round_trip_) / window_;
   double seconds = std::sqrt(kDelayScale * inverse_rate) + kRoundTripShare * to_seconds(queue_.get_base_round_trip());
-  if (has_lost_data_ && phase_ != Phase::kSlowStart)
-    seconds = std::min(seconds, kPeakDelayShare * to_seconds(queue_.get_peak_delay()));
+  if (has_overflowed_ && phase_ != Phase::kSlowStart)
+    seconds = std::min(seconds, kPeakDelayShare * to_seconds(std::max(queue_.get_peak_delay(), kMinPeakDelay)));
   target_delay_ = from_seconds(seconds + std::sqrt(kMinDelayScale * inverse_rate));
 }
 

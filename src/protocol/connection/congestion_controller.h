@@ -51,7 +51,7 @@ class CongestionController {
   Duration round_trip_ = 100ms;
   Duration target_delay_ = 100ms;
   TimePoint limited_time_ = kInfinitePast;  ///< When at least half of the window was last in use.
-  bool has_lost_data_ = false;
+  bool has_overflowed_ = false;
   TimePoint reduction_time_ = kInfinitePast;
 };
 

@@ -16,7 +16,7 @@ constexpr double kDecreaseFactor = 0.6;
 
 // The exponent is 1 if all siblings lose packets together, and 2 if they do so independently.
 CubicWindow::CubicWindow(uint32_t sibling_count)
-    : segment_size_(kTcpSegmentSize / std::pow(sibling_count, 1.5)), size_(kInitialSegmentCount * segment_size_) {}
+    : segment_size_(kTcpSegmentSize / std::pow(sibling_count, 1.75)), size_(kInitialSegmentCount * segment_size_) {}
 
 void CubicWindow::handle_losses(const std::vector<SentPackets>& lost, TimePoint now) {
   if (sum_sizes(lost, reduction_time_) == 0) return;

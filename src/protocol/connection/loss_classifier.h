@@ -20,6 +20,8 @@ class LossClassifier {
     excess_count_ = std::max(excess_count_ + lost_count - tolerated_rate * count, 0.0);
   }
 
+  bool has_random_loss() const { return sampled_loss_count_ > 0.5; }
+
   /// Returns true, and starts anew, if the excess is significant for a window of `window_count` packets.
   bool take_congestion(double window_count) {
     const bool is_significant = excess_count_ > kMinExcessCount + kWindowShare * window_count;

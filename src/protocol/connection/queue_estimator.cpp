@@ -15,7 +15,7 @@ void QueueEstimator::add_sample(const DelaySample& sample, Duration smoothed_rou
   const auto increase_us = static_cast<int32_t>(sample.one_way_us - base_one_way_us_.value_or(sample.one_way_us));
   const Duration delay = base_one_way_us_ ? std::clamp<Duration>(increase_us * 1us, 0ns, both_queues) : both_queues;
   base_one_way_us_ = sample.one_way_us - delay / 1us;
-  negated_peak_delay_.add_sample(-delay, kBasePeriod, kMinSampleCount, now);
+  peak_delay_ = std::max(peak_delay_, delay);
   queue_delay_.add_sample(delay, smoothed_round_trip / 4, kMinSampleCount, now);
 }
 

@@ -16,8 +16,8 @@ class QueueEstimator {
 
   /// The lowest of the samples of the last half round trip or so, which filters out jitter and bursts.
   Duration get_queue_delay() const { return queue_delay_.get_minimum(); }
-  /// The highest sample of the last minute or so.
-  Duration get_peak_delay() const { return -negated_peak_delay_.get_minimum(); }
+  /// The highest sample ever. A target that followed a recent peak would lower that peak, and so itself.
+  Duration get_peak_delay() const { return peak_delay_; }
   Duration get_base_round_trip() const { return base_round_trip_.get_minimum(); }
 
  private:
@@ -37,7 +37,7 @@ class QueueEstimator {
 
   MinimumFilter base_round_trip_;
   MinimumFilter queue_delay_;
-  MinimumFilter negated_peak_delay_;
+  Duration peak_delay_{};
   std::optional<uint32_t> base_one_way_us_;
 };
 
