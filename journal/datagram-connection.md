@@ -35,7 +35,7 @@ written for this comparison, so a production one may do better; its result at 2 
 | Polls per MB: mesh, 1 Gbit/s | 27 | 102 | 102 | 27 | 36 |
 
 Neither published candidate reaches 97% at 1% loss. The chosen one has the structure of Compound TCP, with other parts: the larger of a
-delay-based window and CUBIC's. It is thus not one published controller, and only this simulator and loopback have tested it.
+delay-based window and CUBIC's. It is thus not one published controller, and it was tuned only in this simulator.
 
 Each rule came from a failure:
 
@@ -53,8 +53,23 @@ Each rule came from a failure:
 A target twice as long (`kDelayScale` 1600) shortened a relay through 20 ms of jitter from 1.24 to about 1.13 times its bound, in single runs,
 but left TCP only 30% to 41% on three paths. It stays at 400.
 
+## Real processes
+
+Measured with `bench.compare`, by relay, one run each, before the last two changes of constants. The first two kept 9.5 of 12 CPUs busy, without GRO.
+How much of the excess is the engine's and how much the connection's is not known.
+
+| Case | Result |
+| --- | --- |
+| `8x1gbit-loss1`, 1 GB | 1.54 T1; the sender sent 1.20 times the data. Simulated with 2.5 GB: 1.03 times the bound |
+| `32x100mbit-loss5`, 100 MB | 1.67 T1; the sender sent 1.38 times the data |
+| `competing-cubic` | **Linux's CUBIC kept 6% of its rate**, where the goal is 40% to 60% |
+
 ## What remains
 
+- **A TCP flow that was there first**, as in `competing-cubic`. The simulator's `first-tcp` cases leave TCP anything from 4% to 88%. The likely cause:
+  the base round trip then includes TCP's queue, so the queue looks empty and its overflow looks random. Neither cutting the window to a tenth at the first
+  overflow, nor to 3 kB at the first loss of the slow start, repaired the case of 4%. The siblings would have to drain the queue together, as BBR's ProbeRTT does.
+  One long pause of a host also raises the longest queue for good, which lifts the limit on the target.
 - **Policers and full queues at low rates.** A policer shows no delay, so its loss looks random up to 10%. With a burst of 30 kB and a round trip of 0.2 ms, it drops
   12% to 14% of the packets, and eight connections overflow 64 kB at 4 Mbit/s by 8% to 15%. Goodput stays above 94%, but TCP would starve there.
 - **Fairness in a saturated mesh.** The slowest connection has 24% to 82% of the mean over a second, and as little as 12% under 20 ms of jitter.

@@ -94,11 +94,16 @@ class TrafficRun {
 
   TrafficResult measure() {
     const Duration warmup_duration = traffic_.duration / 3;
-    cluster_.get_scheduler().run_until(TimePoint(warmup_duration / 4));
+    if (!traffic_.starts_tcp_first) cluster_.get_scheduler().run_until(TimePoint(warmup_duration / 4));
     for (uint32_t index = 0; index < traffic_.tcp_flow_count; ++index) {
       links_[0]->tcp_flows.push_back(std::make_shared<CubicFlow>(*links_[0], traffic_.round_trip / 2));
     }
     const TimePoint tcp_start_time = cluster_.get_time();
+    if (traffic_.starts_tcp_first) {
+      for (Node& node : cluster_.get_nodes()) node.pause();
+      cluster_.get_scheduler().run_until(TimePoint(warmup_duration * 3 / 4));
+      for (Node& node : cluster_.get_nodes()) node.resume();
+    }
     cluster_.get_scheduler().run_until(TimePoint(warmup_duration));
     const Totals start = collect_totals(tcp_start_time);
     latencies_.clear();

@@ -17,6 +17,7 @@ struct TrafficCase {
   uint32_t outstanding_count = 0;   ///< Requests of each connection. With 0, enough to fill the link.
   uint64_t policer_burst_size = 0;  ///< If nonzero, a policer limits the rate instead of a queue.
   uint32_t tcp_flow_count = 0;      ///< They start a quarter of the unmeasured time after the connections.
+  bool starts_tcp_first = false;    ///< The connections then find a full queue, and never see the base delay alone.
   ProcessorOptions processor;
   uint64_t seed = 1;
 };

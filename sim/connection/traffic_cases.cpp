@@ -94,6 +94,11 @@ void add_tcp_cases(CaseList& list) {
       traffic.link.queue_size = traffic.link.rate.get_byte_count(queue);
       traffic.tcp_flow_count = 1;
       traffic.duration = 60s;
+      TrafficCase reversed = traffic;
+      reversed.name = "first-" + traffic.name;
+      reversed.starts_tcp_first = true;
+      reversed.duration = 24s;
+      list.cases.push_back(reversed);
     }
   }
 }
@@ -114,7 +119,8 @@ void add_latency_cases(CaseList& list) {
 
 std::vector<TrafficCase> list_traffic_cases() {
   CaseList list;
-  for (const auto add_cases : {add_loss_cases, add_queue_cases, add_noise_cases, add_endurance_cases, add_tcp_cases, add_latency_cases}) {
+  for (const auto add_cases :
+       {add_loss_cases, add_queue_cases, add_noise_cases, add_endurance_cases, add_tcp_cases, add_latency_cases}) {
     add_cases(list);
   }
   return list.cases;
