@@ -135,7 +135,8 @@ std::optional<size_t> PosixFile::read_direct(uint64_t offset, MutableByteView ou
     const Range range{skipped_size, std::min<size_t>(end, check_io_result(count, "read", path_))};
     std::copy_n(&buffer[range.begin], range.size(), &output[total]);
     total += range.size();
-    if (range.end < end) break;
+    // A short count need not be the end of the file: Btrfs can stop before a bad block, and fail only the next read.
+    if (range.empty()) break;
   }
   return total;
 }
