@@ -171,6 +171,6 @@ A seed's schedule changes with the code.
 | Seed | Commit | Report |
 | --- | --- | --- |
 | 10007665 | Unknown | Reported as failing before 355d5a2. It passes there, at 2fbb7a2 and at af83d33, and its report was not kept, so it is not diagnosed |
-| 11002088 | 4016297 | [A removed member keeps a gate closed](bugs/removed-member-keeps-gate-closed.md) |
+| 11002088 | 4016297 | [A removed member kept a gate closed](bugs/removed-member-keeps-gate-closed.md), which is fixed |
 | 11005948 | 65c5f3b | A wrong check, since corrected. A canary failed after its member had stored the verdict, and was then revoked. The member went to the fleet's version, as the manual says, but the model expected the earlier canary. It now counts a failed canary whose verdict was on a disk, and still demands the fleet's version |
-| 11014753 | 65c5f3b | [A canary of another transfer is not supplied](bugs/canary-of-another-transfer-is-not-supplied.md) |
+| 11014753 | 65c5f3b | [A canary of another transfer is not supplied](bugs/canary-of-another-transfer-is-not-supplied.md) if that transfer has no verdict. A scripted test shows it |

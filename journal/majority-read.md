@@ -33,7 +33,7 @@ Both trees divide the range of member indexes into eight, recursively.
 - **A leader that reaches no majority** lets its clients lead in turn, because one of them may reach one. If all stalled readers led, a
   minority would flood itself.
 - **After an outage of the whole network,** every reader has lost its delegate. A member without one therefore leads a round only after a random
-  member has answered it.
+  member has answered it. Without that rule, one of 2,000 readers talked to all 1,999 others.
 
 ## Results
 
