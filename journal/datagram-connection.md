@@ -66,9 +66,12 @@ How much of the excess is the engine's and how much the connection's is not know
 
 ## What remains
 
-- **A TCP flow that was there first**, as in `competing-cubic`. The simulator's `first-tcp` cases leave TCP anything from 4% to 88%. The likely cause:
-  the base round trip then includes TCP's queue, so the queue looks empty and its overflow looks random. Neither cutting the window to a tenth at the first
-  overflow, nor to 3 kB at the first loss of the slow start, repaired the case of 4%. The siblings would have to drain the queue together, as BBR's ProbeRTT does.
+- **A TCP flow that was there first**, as in `competing-cubic`. With the final constants and four receivers, Linux's CUBIC kept 6%, 11%, 11% and 22%.
+  My first guess was that the base round trip includes TCP's queue. A trace refuted that: it starts near 70 ms, but is close to the true 41 within 2 s.
+  Instead, the slow starts overflow the queue for about 2 s and lose several MB, which presumably leaves TCP a tiny window for the rest of the 10 s. The
+  engine's bursts then keep swinging the queue between empty and full, with further losses. Try next: end the slow start at the first loss that follows a rise in delay.
+- **A base round trip that includes a queue** does occur in the simulator's `first-tcp` cases, which leave TCP 4% to 88%. Neither cutting the window to a tenth at the first
+  overflow, nor to 3 kB at the first loss of the slow start, repaired the case of 4%. The siblings would have to drain the queue together, as in BBR's ProbeRTT.
   One long pause of a host also raises the longest queue for good, which lifts the limit on the target.
 - **Policers and full queues at low rates.** A policer shows no delay, so its loss looks random up to 10%. With a burst of 30 kB and a round trip of 0.2 ms, it drops
   12% to 14% of the packets, and eight connections overflow 64 kB at 4 Mbit/s by 8% to 15%. Goodput stays above 94%, but TCP would starve there.
