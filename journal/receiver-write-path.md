@@ -70,6 +70,24 @@ up to 32 while others are in a `BlockingScope`. Threads exit after 0.4 s without
 One job now reads a changed file's frame once, from the reflink or the previous version. It lays the received chunks over that, verifies all, and writes whole pages.
 On a reflink it compares the received chunks with what it has read, and writes only the pages that differ. Gaps of up to 64 KiB are written too, which saves about a quarter of the requests.
 
+Real pushes over loopback to one receiver on a loop device, on 12 vCPUs. Figures are seconds for all new data, and then for the changed version.
+
+| Case | 0.4.0 | Now |
+| --- | --- | --- |
+| XFS, 3 GB, 2% of the pages; three alternating runs | 5.5 and 12.9; 5.1 and 8.8; 5.3 and 10.1 | 5.5 and 3.6; 5.4 and 3.2; 4.4 and 3.7 |
+| ext4, 2 GB, 5% of the pages, three versions in a row | 2.5 and 3.7, 3.7, 4.0 | 2.5 and 2.2, 2.0, 2.0 |
+| Its transmitted bytes over the needed ones | 2.79 | 1.00 |
+
+`LD_PRELOAD` emulated a slow disk by adding 10 ms to each direct read and write, but not to buffered ones, which favours 0.4.0. 1.5 GB with 2% of the pages changed; single runs that did not alternate:
+
+| Version | XFS | ext4 |
+| --- | --- | --- |
+| 0.4.0 | 6.1 and 8.7 | 6.2 and 21.3 |
+| One job for each frame, on 16 threads | 2.9 and 6.2 | 2.5 and 2.7 |
+| Up to 32 threads, and gaps of 64 KiB | 3.4 and 3.1; 3.7 and 3.1 | 3.8 and 2.7 |
+
+The margin is small there. A frame on XFS still takes about five requests in a row.
+
 ## What failed, and wrong guesses
 
 | Option | Result | Decision |
