@@ -17,7 +17,7 @@ int run_receiver(ReceiverOptions options) {
   // Without a fixed threshold, glibc raises its trim threshold too, and an idle receiver keeps freed memory.
   mallopt(M_MMAP_THRESHOLD, kMmapThreshold);
   mallopt(M_ARENA_MAX, kMaxArenaCount);  // Each arena keeps some memory after its threads have exited.
-  std::signal(SIGPIPE, SIG_IGN);  // A closed log must not stop the receiver.
+  std::signal(SIGPIPE, SIG_IGN);         // A closed log must not stop the receiver.
   if (uint64_t timeout_us = 0; sd_watchdog_enabled(0, &timeout_us) > 0) {
     options.on_watchdog = [] { sd_notify(0, "WATCHDOG=1"); };
     options.watchdog_interval = std::chrono::microseconds(timeout_us) / 3;
