@@ -40,6 +40,41 @@ runs on an idle 32-core AMD EPYC; each row shows mainly one change:
 the second read. Back-pressure would avoid that, but would also keep the next file's digest from starting. It matters only
 above 10 Gbit/s.
 
+## The cost of a byte
+
+Frames now stay in the pooled 4 MiB buffer that they were read into, and the network takes them by reference. The latest 256 MiB are kept; a
+child that lags further has its parts read and verified again, on the pool instead of one thread. A block with a few reusable chunks was copied
+on the event loop, and is now shared unless over a quarter of it is skipped.
+
+What remains was measured in a loop over a file on tmpfs, in CPU s/GB, on two vCPUs whose cores other programs shared:
+
+| Variant | Read | Chunk | SHA-256 | Total |
+| --- | --- | --- | --- | --- |
+| Blocks of 4 MiB (kept) | 0.33, 0.31 | 0.26, 0.23 | 0.36, 0.35 | 0.95, 0.89 |
+| Two bytes in each step of the gear hash | 0.33, 0.31 | 0.28, 0.25 | 0.36, 0.35 | 0.97, 0.91 |
+| That, reading and chunking 256 KiB at a time | 0.33, 0.31 | 0.28, 0.24 | 0.37, 0.36 | 0.97, 0.91 |
+| That, with all three steps on 512 KiB at a time | 0.33, 0.30 | 0.27, 0.23 | 0.44, 0.42 | 1.03, 0.95 |
+
+Both guesses were wrong. The two-byte step halves the dependency chain, and its best single runs took 0.16 against 0.21, but a shared core is limited by
+instructions, not by latency. Two or three interleaved lanes gained no more. Smaller steps gain nothing from the cache, and leave SHA-256 lanes idle.
+Mapping the file would save the read, but a write to the source could then change bytes after they were hashed. Signing takes about 2% of this
+time, so it stays on the one thread that orders the frames.
+
+`micro_benchmark --benchmark_filter=source`, one new file of 4 GiB on tmpfs, alternately, on 12 vCPUs of a machine that also ran builds:
+
+| | Gbit/s | CPU s/GB |
+| --- | --- | --- |
+| 0.4.0 | 7.7, 8.2, 9.2 | 2.30, 2.37, 2.21 |
+| Until the last file digest | 3.9, 7.3, 8.2 | 2.86, 2.25, 2.21 |
+| Without file digests, which is also the work that the verdict waits for | 19.9, 32.3, 50.7 | 1.44, 1.34, 1.20 |
+
+With 12 threads a byte costs half as much again as in the loop above, probably because the vCPUs share cores; that was not isolated. The first
+series showed 2.2 s/GB: the benchmark scanned its file within 50 ms of writing it, so the sender read it twice. It now waits.
+
+With 256 times smaller frames and chunks, the log has the 1,000,000 headers of 1 TB. A first and an unchanged push of it peaked at 245 MB, and
+the second took 112 s, probably on the thread that looks chunks up and orders the frames. That would bound an unchanged night near 80 Gbit/s. By the code, about
+100 bytes for each frame remain in memory, against its header's 2,400.
+
 ## Skipped bytes and flow control
 
 An unchanged 2 GB dataset took 18.5 s to reach three receivers by relay, and 5.3 to 5.5 s by multicast with 1% loss. The first
@@ -53,7 +88,25 @@ These are two runs each on a machine with a load average of 50, so only their or
 | Option | For | Against |
 | --- | --- | --- |
 | Trust the stored headers and continue after them | Starts at once | Needs a saved SHA-256 state, and misses a change that leaves no trace in the file's attributes |
-| Produce the log again and compare (chosen) | One code path; decides by content; headers need no sync while sending | Reads the part already sent: about 1 s per GB at the rate above |
+| Produce the log again and compare (up to 0.4.0) | One code path; decides by content; headers need no sync while sending | No data until the sent part is read: 15 s at 80% of 40 GB |
+| Restore all stored headers, and compare before the trailer | Needs nothing from the protocol | The promotion of a canary would read the source twice: to send it, and to compare it |
+| Restore the headers below the offset that most members hold, and compare those bytes before the trailer (chosen) | The missing bytes go first, and each byte is read once for the log | The protocol must name that offset |
+
+A restored header is signed again and compared, which finds a torn write and costs less than verifying it. At most two comparisons run while
+content is still unread. A change that leaves no trace in the attributes is thus found later than before, but still before anybody can publish.
+
+`python3 -m bench.source --case resume --size 8GB`, alternately, on 12 vCPUs of a loaded machine, in seconds:
+
+| | First data | Verdict | Exit |
+| --- | --- | --- | --- |
+| 0.4.0 | 2.13, 2.15, 2.11 | 4.43, 4.56, 5.13 | 4.52, 4.71, 5.22 |
+| Restored headers | 0.52, 1.30, 0.77 | 3.33, 4.19, 3.39 | **5.13, 5.96, 5.36** |
+
+The exit is later, probably because a large file's digest cannot start before the comparison reaches its first byte.
+
+The headers of 32 of 40 GB, imitated with 256 times smaller frames and chunks, took 1.7 to 2.0 s to restore on two busy vCPUs, and 2.4 to 2.9 s with
+a base to look chunks up in. A fifth of that was cache misses in the chunk table. Prefetching a frame's slots gave 1.5 to 1.9 s and 2.1 to 2.5 s.
+The time grows with the sent bytes. A push of 40 GB was not repeated.
 
 Headers are not synced before they are sent, because a slow sync would stall the push. After a power loss, a source that
 changed without a new status change time could therefore yield a second frame at one offset. A receiver that mixes the

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <random>
+#include <thread>
 
 #include "crypto/random.h"
 #include "runtime/node/worker_pool.h"
@@ -53,6 +54,7 @@ void measure_source(benchmark::State& state) {
       std::filesystem::temp_directory_path() / ("treecast-" + std::to_string(generate_random<uint64_t>()));
   const Path source_path = directory / "source";
   generate_source(source_path, state.range(0));
+  std::this_thread::sleep_for(100ms);  // A file that changed just before the scan is read twice.
   SenderStore store(get_posix_file_system(), directory / "state", TransferKind::kDataset, "dataset");
   // With 256 times smaller frames and chunks, the log has as many headers as that of 1 TiB.
   const auto divisor = static_cast<uint32_t>(state.range(3));

@@ -27,6 +27,12 @@ void append_values(std::span<const T> values, Bytes& output) {
   output.insert(output.end(), bytes, bytes + values.size_bytes());
 }
 
+/// Overlaps the cache misses of a frame's chunks. The size of `slots` is a power of 2, or 0.
+[[gnu::always_inline]] inline void prefetch_slots(const auto& slots, const FrameHeader& header) {
+  if (slots.empty()) return;
+  for (const Chunk& chunk : header.chunks) __builtin_prefetch(&slots[get_key(chunk) & (slots.size() - 1)]);
+}
+
 /// Collects the locations of one frame's chunks.
 class ChunkSearch {
  public:
@@ -62,6 +68,7 @@ void ChunkLocator::add_frame(size_t log_index, uint64_t file_offset, const Frame
   if (chunk_count_ > std::numeric_limits<int32_t>::max()) return;
   if (!frames_.empty() && frames_.back().log_index != log_index) earlier_logs_chunk_count_ = chunk_count_;
   frames_.push_back({file_offset, static_cast<uint32_t>(log_index), chunk_count_ + 1});
+  prefetch_slots(slots_, header);
   for (const Chunk& chunk : header.chunks) {
     Slot& slot = slots_[find_slot_index(get_key(chunk))];
     is_interval_indexed_ |= slot.chunk_number != 0 && slot.chunk_number <= earlier_logs_chunk_count_;
@@ -75,6 +82,7 @@ void ChunkLocator::add_frame(size_t log_index, uint64_t file_offset, const Frame
 
 std::vector<std::optional<ChunkLocation>> ChunkLocator::locate_chunks(const FrameHeader& header,
                                                                       uint64_t end_file_offset) const {
+  prefetch_slots(slots_, header);
   ChunkSearch search(header.chunks);
   std::set<size_t> searched_frames;
   const auto search_frame = [&](size_t frame_index) {
