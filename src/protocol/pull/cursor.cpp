@@ -69,7 +69,8 @@ void Cursor::update_overdue_end(TimePoint now) {
       if (now - time >= delay) end = std::min(earlier_position, position);
     }
     // On a fast link, the window holds less than `delay`.
-    return std::max(Range{cycle_size, end}.size(), Range{std::max(window_.size() / 2, cycle_size), position}.size());
+    return std::max(Range{cycle_size, end}.size(),
+                    Range{std::max(window_.size() * 3 / 4, cycle_size), position}.size());
   };
   overdue_end_ = find_passed_end(kOverdueDelay);
   behind_end_ = find_passed_end(kBehindDelay);

@@ -93,7 +93,8 @@ void Lane::penalize_late_supplier(TimePoint now) {
       std::min(stall_.get_duration(now), now - supplier->request_time) - 4 * supplier->peer.get_round_trip_time();
   if (supplier->holds(needed_offset_, now)) {
     const bool is_stuck = std::min(stall_time, now - supplier->peer.get_data_time()) >= kDeliveryTimeout;
-    if (!is_stuck && !check_lag(now)) return;
+    // A supplier that is late itself in this stripe solves that problem for both.
+    if (!is_stuck && (supplier->held.end < demand_.overdue_end || !check_lag(now))) return;
     if (is_stuck) supplier->peer.close_connection();
   } else if (stall_time < kStarvationTimeout ||
              !find_holder(needed_offset_, &*supplier, now, [](const Candidate&) { return true; })) {
@@ -218,7 +219,7 @@ Candidate* Lane::find_site_peer(TimePoint now) {
 Candidate* Lane::select_supplier(Range range, TimePoint now) {
   const Offset offset = range.begin;
   Candidate* const parent = router_.get_parent();
-  const bool is_routed = parent && router_.can_wait_at(*parent, now);
+  const bool is_routed = parent && parent->route->prospect == Prospect::kRouted;
   const Distance parent_distance = is_routed ? parent->get_distance() : Distance::kSender;
   const bool is_held = is_routed && parent->holds(offset, now);
   const bool is_overdue = offset < demand_.overdue_end || stall_.get_duration(now) >= kOverdueDelay;

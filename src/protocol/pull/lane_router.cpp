@@ -195,7 +195,9 @@ Candidate* LaneRouter::find_alternative(const Candidate& slow, Offset offset, Ti
 }
 
 StripeRoute LaneRouter::get_route() const {
-  if (state_ == State::kSearching) return {.prospect = Prospect::kUnrouted};
+  // A demoted parent still supplies this member, whose children would gain nothing by leaving.
+  if (state_ == State::kSearching && !(parent_ && parent_->route->prospect == Prospect::kRouted))
+    return {.prospect = Prospect::kUnrouted};
   if (parent_ == nullptr) return {.prospect = Prospect::kRouted};
   const MemberIndex parent = parent_->peer.get_node();
   return {.prospect = Prospect::kRouted,
