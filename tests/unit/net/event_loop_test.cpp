@@ -73,7 +73,8 @@ TEST(WorkerThread, OnlyBlockedJobsExceedTheThreadLimit) {
   int completion_count = 0;
   const auto run_jobs = [&](int job_count, const std::function<void()>& work) {
     for (int index = 0; index < job_count; ++index) worker.submit(work, [&] { ++completion_count; });
-    for (completion_count = 0; completion_count < job_count;) loop.run_once(kInfiniteFuture);
+    completion_count = 0;
+    while (completion_count < job_count) loop.run_once(kInfiniteFuture);
   };
   run_jobs(8, [&] {
     const BlockingScope scope;
