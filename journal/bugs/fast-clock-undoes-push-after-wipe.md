@@ -8,21 +8,22 @@
 - **Cause:** Generations order the commands. A sender takes its generation from its clock, and raises it above those in the records
   that it reads. After the wipe, no running member had v2's generation. `--force-roster` can hide a generation in the same way.
 - **Fix:** Before a command for a dataset selects its generation, `ClockSurvey` asks up to 64 evenly spaced members for their time. It ends when a
-  majority of them has answered, or after 1 s. The sender lowers its start time to the upper median of the answers and its own clock, and never
+  majority of them has answered and the others cannot move the result by over 100 ms, or after 1 s. The sender lowers its start time to the upper median of the answers and its own clock, and never
   raises it, because the answers are unsigned. It still exceeds every generation that it reads or has stored. Each answer is counted back from the
   query's transmission, so delay only raises it, and clocks that agree change nothing.
-  - A unit's first attempt is saved before the survey, so each run lowers that too. Otherwise a retry would undo a rollback from the same host.
+  - A member on the sender's host votes in place of the sender. The first version counted that clock twice and stopped at a bare majority, so
+    an independent tester, a model, made one fast host outvote two correct ones.
+  - A unit's first attempt is saved before the survey, with the clock's reading, and each survey subtracts the measured lead from that reading.
+    The first version lowered it only to the retry's start, so the retry undid another host's rollback, even without a wipe.
+  - After a run that no member answered, the state has a generation from the fast clock. The first version raised the lowered time above it by an
+    hour, which turned a lead of 120 s into one of 3,600 s. The sender now keeps its own time if that gives the lower generation.
   - A run that reopens its input added an hour to its own generation, which acted as a fast clock. It now adds one.
 
   No complete fix is possible. Consider the reverse history, in which v3 is delivered first, the shared member is wiped, and v2 is delivered later
-  with correct clocks. The two other members then store the same entries as in the symptom, but v2 must win. These cases remain, and a repeated
-  `send` restores the later version:
-  - The later sender's clock is slow, or a slow sender has added hours to the hidden generation.
-  - The fast sender gets fewer than two answers at its start, or most clocks that answer are fast too. One answer does not lower the time,
-    because a member that has just booted with a slow clock would then cause the same bug. Waiting for more would delay every push to a minority.
+  with correct clocks. The two other members then store the same entries as in the symptom, but v2 must win. [Some cases remain](wrong-clocks-undo-push-after-wipe.md).
 
   Two other measures were not built. If a sender refused to count a wiped member while another is absent, every later push would need
   `--force-roster`, which hides the earlier generation too. If each entry named the disks that have stored it, a merge would depend on more than the two records.
-- **Cost:** One round trip before each command, and 1 s if half of the asked members are down.
+- **Cost:** One round trip before each command, and 1 s if half of the asked members are down, or if an absent one could change the median.
 - **Test:** `tests/process/test_command_order.py::test_push_that_a_wipe_has_hidden_does_not_undo_a_later_one`, which fails on 0.4.0 with the
-  fast clock; `tests/unit/protocol/clock_survey_test.cpp`. `FleetModel::is_outranked` exempts only the remaining cases in the fault finder.
+  fast clock; `tests/process/test_wrong_clocks.py`; `tests/unit/protocol/clock_survey_test.cpp`. `FleetModel::is_outranked` exempts only the remaining cases in the fault finder.

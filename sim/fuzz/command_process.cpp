@@ -34,7 +34,9 @@ CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Comma
                                        .eject_after = world.get_options().policy.eject_after,
                                        .start_time = start_time_}),
       transfer_(open_transfer(source_path)),
-      clock_survey_(node.get_environment(), quorum_.get_whole_roster(), 0, start_time_, machine.get_wall_time()) {}
+      wall_time_us_(machine.get_wall_time()),
+      clock_survey_(node.get_environment(), quorum_.get_whole_roster(), 0, start_time_, wall_time_us_,
+                    [](const Address&) { return false; }) {}
 
 void CommandProcess::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   if (!operation_) return clock_survey_.handle_message(message, now);
@@ -60,7 +62,8 @@ TimePoint CommandProcess::poll(TimePoint now) {
 }
 
 void CommandProcess::start_first_operation() {
-  start_operation(clock_survey_.compute_start_time_us());
+  start_operation(
+      select_generation_floor(wall_time_us_, clock_survey_.compute_start_time_us(), state_.load_generation()));
   node_.schedule(node_.get_virtual_time(), [] {});  // Causes a poll.
 }
 

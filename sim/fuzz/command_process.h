@@ -53,6 +53,7 @@ class CommandProcess final : public Process {
   SenderStore state_;
   RosterQuorum quorum_;
   SenderTransfer<SenderSource> transfer_;
+  const uint64_t wall_time_us_;  ///< At start_time_.
   ClockSurvey clock_survey_;
   bool has_read_clocks_ = false;
   std::shared_ptr<const Topology> topology_;

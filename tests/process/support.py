@@ -104,9 +104,13 @@ def get_ejections(report):
 
 
 def build_fast_clock_wrapper(*libraries, **variables):
-    """Like build_preload_wrapper(), with a wall clock that is 120 s ahead. `libraries` include system_call_faults."""
+    return build_clock_wrapper("+120", *libraries, **variables)
+
+
+def build_clock_wrapper(offset, *libraries, **variables):
+    """Like build_preload_wrapper(), with libfaketime's clock `offset`. `libraries` include system_call_faults."""
     faketime = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    variables |= {"FAKETIME": "+120", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    variables |= {"FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
     return build_preload_wrapper(":".join(map(str, [*libraries, faketime])), **variables)
 
 

@@ -1,5 +1,6 @@
 #include "protocol/state/clock_survey.h"
 
+#include "protocol/generation.h"
 #include "protocol/state/voter_list.h"
 
 namespace treecast {
@@ -7,16 +8,20 @@ namespace {
 
 constexpr Duration kRetransmissionInterval = 100ms;
 constexpr size_t kMaxRoundCount = 10;
+/// Times that differ by at most this much count as equal.
+constexpr uint64_t kToleranceUs = 100'000;
 
 }  // namespace
 
 ClockSurvey::ClockSurvey(Environment& environment, const Roster& roster, uint8_t dscp, TimePoint start_time,
-                         uint64_t wall_time_us)
+                         uint64_t wall_time_us, const std::function<bool(const Address&)>& is_local_address)
     : environment_(environment), dscp_(dscp), start_time_(start_time), wall_time_us_(wall_time_us) {
   const size_t sample_size = std::min(kMaxSampleSize, roster.members.size());
   for (size_t index = 0; index < sample_size; ++index) {
     const Member& member = roster.members[index * roster.members.size() / sample_size];
-    if (member.has_address()) sample_.push_back(member.address);
+    if (!member.has_address()) continue;
+    if (is_local_address(member.address)) local_indexes_.insert(sample_.size());
+    sample_.push_back(member.address);
   }
 }
 
@@ -33,7 +38,9 @@ void ClockSurvey::handle_message(const Message& message, TimePoint /*now*/) {
 
 bool ClockSurvey::poll(PollTimer& timer) {
   // A single answer cannot outvote the sender's clock.
-  if (sample_.size() < 2 || 2 * start_times_us_.size() > sample_.size()) return true;
+  if (sample_.size() < 2) return true;
+  const bool has_majority = 2 * start_times_us_.size() > sample_.size();
+  if (has_majority && compute_median_us(wall_time_us_) - compute_median_us(0) <= kToleranceUs) return true;
   if (!timer.renew_if_due(next_round_time_, kRetransmissionInterval)) return false;
   if (round_times_.size() == kMaxRoundCount) return true;
   const uint64_t first_token = base_token_ + round_times_.size() * sample_.size();
@@ -46,11 +53,23 @@ bool ClockSurvey::poll(PollTimer& timer) {
   return false;
 }
 
-uint64_t ClockSurvey::compute_start_time_us() const {
-  std::vector<uint64_t> times_us{wall_time_us_};
+uint64_t ClockSurvey::compute_median_us(std::optional<uint64_t> missing_time_us) const {
+  std::vector<uint64_t> times_us;
   for (const auto& [index, time_us] : start_times_us_) times_us.push_back(time_us);
+  if (missing_time_us) times_us.resize(sample_.size(), *missing_time_us);
+  // A member that has read the sender's own clock has already voted for it.
+  const auto is_own_clock = [this](const auto& answer) {
+    return local_indexes_.contains(answer.first) && answer.second + kToleranceUs >= wall_time_us_;
+  };
+  if (std::ranges::none_of(start_times_us_, is_own_clock)) times_us.push_back(wall_time_us_);
   std::ranges::sort(times_us);
   return std::min(wall_time_us_, times_us[times_us.size() / 2]);
+}
+
+uint64_t select_generation_floor(uint64_t wall_time_us, uint64_t start_time_us, uint64_t stored_generation) {
+  const bool is_wall_time_lower =
+      stored_generation < wall_time_us && wall_time_us < raise_generation(start_time_us, stored_generation);
+  return is_wall_time_lower ? wall_time_us : start_time_us;
 }
 
 }  // namespace treecast

@@ -17,8 +17,9 @@ void record_first_attempt(const SenderOptions& options, const RunDescription& ru
   SendArchive archive(options.state_directory.empty() ? get_default_state_directory() : options.state_directory,
                       run.kind, run.name);
   if (archive.load_first_attempt(run.version)) return;
-  archive.save_first_attempt(run.version, raise_generation(static_cast<uint64_t>(start_time.time_since_epoch() / 1us),
-                                                           archive.get_store().load_generation()));
+  const auto wall_time_us = static_cast<uint64_t>(start_time.time_since_epoch() / 1us);
+  archive.save_first_attempt(run.version, raise_generation(wall_time_us, archive.get_store().load_generation()),
+                             wall_time_us);
 } catch (const Error& error) {
   write_log(LogSeverity::kDebug, error.what());  // The run itself fails for the same reason.
 }

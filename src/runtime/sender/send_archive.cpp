@@ -1,5 +1,6 @@
 #include "runtime/sender/send_archive.h"
 
+#include "protocol/generation.h"
 #include "runtime/json_codec.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
@@ -34,8 +35,10 @@ struct OwnProposalRecord {
 struct FirstAttemptRecord {
   std::string label;
   uint64_t generation = 0;
+  uint64_t wall_time_us = 0;         ///< See SendArchive::save_first_attempt().
+  uint64_t previous_generation = 0;  ///< The state's generation before the attempt.
 
-  void visit_fields(auto& visit) { visit(label, generation); }
+  void visit_fields(auto& visit) { visit(label, generation, wall_time_us, previous_generation); }
 };
 
 SenderStore open_store(const Path& state_directory, TransferKind kind, const std::string& name) {
@@ -99,8 +102,20 @@ std::optional<uint64_t> SendArchive::load_first_attempt(const std::string& label
   return record && !label.empty() && record->label == label ? std::optional(record->generation) : std::nullopt;
 }
 
-void SendArchive::save_first_attempt(const std::string& label, uint64_t generation) const {
-  save_record(get_posix_file_system(), get_directory() / kFirstAttemptFileName, FirstAttemptRecord{label, generation});
+void SendArchive::save_first_attempt(const std::string& label, uint64_t generation, uint64_t wall_time_us) const {
+  save_record(get_posix_file_system(), get_directory() / kFirstAttemptFileName,
+              FirstAttemptRecord{label, generation, wall_time_us, previous_generation_});
+}
+
+void SendArchive::correct_first_attempt(uint64_t clock_lead_us) const {
+  const Path path = get_directory() / kFirstAttemptFileName;
+  auto record = load_record_if_readable<FirstAttemptRecord>(get_posix_file_system(), path);
+  if (!record || record->wall_time_us <= clock_lead_us) return;
+  // The state's earlier commands precede the attempt, even those that have a generation from the fast clock.
+  const uint64_t generation = raise_generation(record->wall_time_us - clock_lead_us, record->previous_generation);
+  if (generation >= record->generation) return;
+  record->generation = generation;
+  save_record(get_posix_file_system(), path, *record);
 }
 
 void SendArchive::lower_first_attempt(const std::string& label) const {

@@ -39,9 +39,12 @@ class SendArchive {
   void save_own_proposal(const std::optional<Signature>& signature);
   /// Returns the generation of the first of the consecutive attempts to push `label` that have failed temporarily.
   std::optional<uint64_t> load_first_attempt(const std::string& label) const;
-  void save_first_attempt(const std::string& label, uint64_t generation) const;
-  /// Call after begin_run() for `label`. A first attempt is saved with this host's clock, which may be ahead of the
-  /// run's generation. It must not seem to have begun after the run.
+  /// `wall_time_us` is the reading of this host's clock from which `generation` derives, or 0 if it is final.
+  void save_first_attempt(const std::string& label, uint64_t generation, uint64_t wall_time_us = 0) const;
+  /// Lowers the first attempt to the members' time, which is `clock_lead_us` behind this host's clock.
+  void correct_first_attempt(uint64_t clock_lead_us) const;
+  /// Call after begin_run() for `label`. The first attempt must not seem to have begun after the run, even if this
+  /// host's clock has been set back.
   void lower_first_attempt(const std::string& label) const;
   /// True if this state has sent `label`, or if that is empty the dataset.
   bool has_sent(const std::string& label) const;
@@ -56,6 +59,7 @@ class SendArchive {
   void update_absent_members(const SendReport& report) const;
 
   SenderStore store_;
+  const uint64_t previous_generation_ = store_.load_generation();  ///< Before this run.
   StoredSenderRecord record_;
   std::optional<Signature> own_proposal_;
   bool has_unsaved_record_ = false;

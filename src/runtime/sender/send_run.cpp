@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "crypto/random.h"
+#include "net/interface_table.h"
+#include "net/route.h"
 #include "protocol/state/clock_survey.h"
 #include "runtime/log.h"
 #include "runtime/metrics/status_page.h"
@@ -125,12 +127,16 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
 
 // The wall clock puts a sender that has lost its state above its earlier generations.
 uint64_t SendRun::find_generation_floor() {
-  const auto wall_time_us = static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us);
+  const uint64_t wall_time_us = get_start_wall_time_us();
   if (archive_.get_store().get_kind() == TransferKind::kStream) return wall_time_us;
   // The start time has given the first run its generation, and would now be raised by a whole period.
   if (configuration_.is_input_reopened) return 0;
+  const InterfaceTable interfaces;
+  const auto is_local = [&](const Address& address) {
+    return is_loopback_address(address) || interfaces.find_by_address(address) != nullptr;
+  };
   ClockSurvey survey(runtime_.get_environment(), configuration_.whole_topology->roster,
-                     configuration_.announcement.dscp, start_time_, wall_time_us);
+                     configuration_.announcement.dscp, start_time_, wall_time_us, is_local);
   exchange_.run_session(survey);
   const uint64_t start_time_us = survey.compute_start_time_us();
   if (const Duration lead = std::chrono::microseconds(wall_time_us - start_time_us); lead >= kMinLoggedClockLead) {
@@ -138,7 +144,8 @@ uint64_t SendRun::find_generation_floor() {
               fmt::format("this host's clock is {:.0f} s ahead of the members'; their time orders this command",
                           to_seconds(lead)));
   }
-  return start_time_us;
+  archive_.correct_first_attempt(wall_time_us - start_time_us);
+  return select_generation_floor(wall_time_us, start_time_us, archive_.get_store().load_generation());
 }
 
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input, const SenderOptions& options,
@@ -276,7 +283,7 @@ void SendRun::start_session(uint64_t generation_floor) {
     // A run that raises its generation is still the first attempt.
     const std::optional<uint64_t> first = operation_ ? std::nullopt : archive_.load_first_attempt(label);
     if (first) superseding_generations_ = {*first + 1, announcement_.generation};
-    if (!first) archive_.save_first_attempt(label, announcement_.generation);
+    if (!first) archive_.save_first_attempt(label, announcement_.generation, operation_ ? 0 : get_start_wall_time_us());
   }
   create_session(std::nullopt);
 }

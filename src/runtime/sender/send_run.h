@@ -47,6 +47,7 @@ class SendRun final : private PacketSink {
                                           const StopEvent& stop_event);
   /// Runs on the thread of an InputWatchdog.
   void report_blocked_scan(const SenderOptions& options, const std::string& version, bool is_interrupted) const;
+  uint64_t get_start_wall_time_us() const { return static_cast<uint64_t>(start_wall_time_.time_since_epoch() / 1us); }
   /// Returns the start time, which a ClockSurvey may lower, or 0 to continue from the stored generation.
   uint64_t find_generation_floor();
   void start_session(uint64_t generation_floor);

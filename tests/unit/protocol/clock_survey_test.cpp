@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/generation.h"
+
 namespace treecast {
 namespace {
 
@@ -21,15 +23,17 @@ struct QueryRecorder final : Transport {
 };
 
 /// Returns by how much the survey lowers the start time. `offsets` has each member's lead over the sender's clock, or
-/// nullopt if the member is down. The first round is lost.
-Duration compute_correction(const std::vector<std::optional<Duration>>& offsets) {
+/// nullopt if the member is down. The first round is lost. Of up to five members, one answers in each later round.
+/// If `is_sender_a_member`, the first member is on the sender's host.
+Duration compute_correction(const std::vector<std::optional<Duration>>& offsets, bool is_sender_a_member = false) {
   std::vector<RosterRow> rows;
   for (size_t index = 0; index < offsets.size(); ++index)
     rows.push_back({std::to_string(index), {.port = static_cast<uint16_t>(index + 1)}});
   QueryRecorder transport;
   Environment environment{transport, [] { return uint64_t{77}; }};
   const TimePoint start_time = TimePoint() + 1h;
-  ClockSurvey survey(environment, build_roster(std::move(rows)), 0, start_time, kWallTimeUs);
+  ClockSurvey survey(environment, build_roster(std::move(rows)), 0, start_time, kWallTimeUs,
+                     [&](const Address& address) { return is_sender_a_member && address.port == 1; });
   for (TimePoint now = start_time + 5s;; now += 100ms) {
     PollTimer timer(now);
     if (survey.poll(timer)) break;
@@ -38,6 +42,7 @@ Duration compute_correction(const std::vector<std::optional<Duration>>& offsets)
       if (!offset || now == start_time + 5s) continue;
       survey.handle_message({ClockReply{query.token, kWallTimeUs + (now + kQueryDelay + *offset - start_time) / 1us}},
                             now);
+      if (offsets.size() <= 5) break;
     }
     survey.handle_message({ClockReply{76, 1}}, now);
   }
@@ -57,6 +62,28 @@ TEST(ClockSurveyTest, KeepsAClockThatIsNotAheadOfTheMedian) {
   EXPECT_EQ(compute_correction({-100h, 0s, std::nullopt}), 0s);
   EXPECT_EQ(compute_correction({-100h, std::nullopt, std::nullopt}), 0s);
   EXPECT_EQ(compute_correction({std::nullopt, std::nullopt}), 0s);
+}
+
+TEST(ClockSurveyTest, CountsTheSendersClockOnceIfItsHostIsAMember) {
+  EXPECT_EQ(compute_correction({0s, -2min, -2min}, true), 2min - kQueryDelay);
+  EXPECT_EQ(compute_correction({0s, -2min, -2min, std::nullopt, std::nullopt}, true), 2min - kQueryDelay);
+  EXPECT_EQ(compute_correction({0s, -2min, std::nullopt}, true), 0s);
+  EXPECT_EQ(compute_correction({0s, -2min, -2min, std::nullopt, std::nullopt}), 0s);
+}
+
+TEST(ClockSurveyTest, WaitsForAnswersThatCanChangeTheMedian) {
+  EXPECT_EQ(compute_correction({2min, -2min, -2min, -2min, -2min}), 2min - kQueryDelay);
+  EXPECT_EQ(compute_correction({-100h, -100h, -2min, -2min, -2min}), 2min - kQueryDelay);
+  EXPECT_EQ(compute_correction({-100h, -100h, -100h, 0s, 0s}), 0s);
+}
+
+TEST(ClockSurveyTest, LoweredStartTimeNeverGivesAHigherGenerationThanAnUnraisedWallTime) {
+  constexpr uint64_t kStartTimeUs = kWallTimeUs - 120'000'000;
+  EXPECT_EQ(select_generation_floor(kWallTimeUs, kStartTimeUs, kStartTimeUs - 1), kStartTimeUs);
+  EXPECT_EQ(select_generation_floor(kWallTimeUs, kStartTimeUs, kStartTimeUs), kWallTimeUs);
+  EXPECT_EQ(select_generation_floor(kWallTimeUs, kStartTimeUs, kWallTimeUs), kStartTimeUs);
+  constexpr uint64_t kEarlyTimeUs = kStartTimeUs - 9 * kGenerationPeriod;
+  EXPECT_EQ(select_generation_floor(kWallTimeUs, kEarlyTimeUs, kEarlyTimeUs + kGenerationPeriod), kEarlyTimeUs);
 }
 
 }  // namespace
