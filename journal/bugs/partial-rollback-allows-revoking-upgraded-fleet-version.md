@@ -10,10 +10,14 @@
 - **Fix:** A run that binds such a label again marks its binding with `precedes_canaries`, and later bindings inherit the mark. Only labels of
   an earlier key get it, and only while the record has no fleet's version. A rollback that 0.4.0 ran has no mark, but its verdict names
   the earlier key. A cancellation exempts a label only if that run had committed it.
+  An independent tester, a model, then found three more ways. A second rotation leaves the record without announcements, so the guard now
+  uses the canaries that the sender remembers, or else guards every label of an earlier key. While a member is down, nobody may report
+  the label as current, so `revoke` then refuses such a label of an earlier key. The third is [open](earlier-partial-send-allows-revoking-fleet-version.md).
 - **Rejected:** The first plan compared the label's first generation with the oldest canary's. The record keeps only the latest binding. The members
   know the first, but every resumed canary is older than its own verdict too, so a dataset that has only canaries could not revoke them.
   The earlier key alone misses an interrupted rollback, which leaves only a binding, and a `send --only` of the same label.
   Taking a binding without content hashes for one of 0.3.0 was a wrong guess: that release signs them already.
 - **Cost:** In a dataset that has only canaries, one of an earlier key could not be revoked while a member had it as its current version.
-  That now also holds after a rollback to it.
+  That now also holds after a rollback to it. Until the next fleet-wide verdict, the versions before the lost one cannot be revoked
+  while a member is down.
 - **Test:** `tests/process/test_revoke_after_upgraded_rollback.py`

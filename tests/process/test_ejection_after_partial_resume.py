@@ -1,7 +1,7 @@
-"""An ejection lasts until the push is delivered, whichever members a resumed run selects."""
+"""An operator's ejection lasts until the push is delivered, whichever members a resumed run selects."""
 
 import pytest
-from decision_support import push_versions, select_members
+from decision_support import EJECT_SOON, push_versions, select_members
 from support import DATASET, generate_source, get_ejections, start_operation
 
 from tools.testbed.nodes import run_treecast
@@ -65,3 +65,50 @@ def test_removal_from_the_roster_ends_an_operator_ejection(cluster):
     cluster.write_roster(cluster.receivers)
 
     assert member.name in start_push(cluster).wait_for_report(0, 60)["delivered"]
+
+
+def test_removal_during_a_deselection_ends_an_operator_ejection(cluster):
+    *others, member = cluster.receivers
+    eject_and_interrupt(cluster, member)
+    sender = start_slow_run(cluster, *select_members(*others[:2]))
+    for roster in others, cluster.receivers:
+        cluster.write_roster(roster)
+        run_treecast("reload", DATASET, "--state-dir", sender.state_directory).check_returncode()
+    assert sender.terminate() == 1
+
+    assert member.name in start_push(cluster).wait_for_report(0, 60)["delivered"]
+
+
+@pytest.mark.parametrize("is_selected_alone", [False, True])
+def test_absent_member_is_readmitted_after_a_deselection(cluster, is_selected_alone):
+    *others, member = cluster.receivers
+    member.kill()
+    sender = start_slow_run(cluster, *EJECT_SOON)
+    wait_until(lambda: f"ejected {member.name}" in sender.read_log(), "the member is ejected")
+    assert sender.terminate() == 1
+    assert start_slow_run(cluster, *select_members(*others[:2])).terminate() == 1
+    cluster.start_receivers([member])
+
+    report = start_push(cluster, *(select_members(member) if is_selected_alone else ())).wait_for_report(0, 60)
+
+    assert member.name in report["delivered"]
+
+
+@pytest.mark.parametrize("is_deselected_first", [False, True])
+def test_operator_ejection_survives_a_run_that_selects_only_that_member(cluster, is_deselected_first):
+    *others, member = cluster.receivers
+    eject_and_interrupt(cluster, member)
+    if is_deselected_first:
+        assert start_slow_run(cluster, *select_members(*others[:2])).terminate() == 1
+    assert start_push(cluster, *select_members(member)).wait_for_report(1, 60)["error"] == "every member was ejected"
+
+    assert get_ejections(start_push(cluster).wait_for_report(3, 60)) == {member.name: "operator"}
+
+
+def test_repetition_readmits_the_only_member_of_a_push(cluster):
+    member = cluster.receivers[0]
+    sender = start_slow_run(cluster, *select_members(member), "--max-ejected", "100%")
+    run_treecast("eject", DATASET, member.name, "--state-dir", sender.state_directory).check_returncode()
+    sender.wait_for_report(1, 60)
+
+    assert start_push(cluster, *select_members(member)).wait_for_report(0, 60)["delivered"] == [member.name]

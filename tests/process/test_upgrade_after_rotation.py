@@ -41,14 +41,18 @@ def rotate_key_with_canary(cluster):
     restart_receivers(cluster, new_key)
 
 
+def save_archive(cluster, path):
+    time.sleep(3)  # The receivers exchange and store their records.
+    for receiver in cluster.receivers:
+        receiver.process.terminate()
+    options = ["--format=posix", "--numeric-owner", "--exclude=control.sock", "-C", cluster.directory]
+    subprocess.run(["tar", "-cJf", path, *options, "keys", "data", "state"], check=True)
+
+
 def generate_archive():
     with StoredCluster() as cluster:
         rotate_key_with_canary(cluster)
-        time.sleep(3)  # The receivers exchange and store their records.
-        for receiver in cluster.receivers:
-            receiver.process.terminate()
-        options = ["--format=posix", "--numeric-owner", "--exclude=control.sock", "-C", cluster.directory]
-        subprocess.run(["tar", "-cJf", ARCHIVE_PATH, *options, "keys", "data", "state"], check=True)
+        save_archive(cluster, ARCHIVE_PATH)
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])

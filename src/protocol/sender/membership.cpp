@@ -41,7 +41,7 @@ void Membership::readmit(MemberIndex member) {
 }
 
 std::vector<Notice> Membership::record_roster_change(const Roster& whole_roster) {
-  restore_returning_members();
+  update_omitted_members(whole_roster);
   const Topology& topology = *context_.topology;
   if (journal_.get_recorded_roster() == topology.encoded_roster) return {};
   std::vector<Notice> replacements;
@@ -59,18 +59,7 @@ std::vector<Notice> Membership::record_roster_change(const Roster& whole_roster)
                               .is_replacement = true});
     }
     if (!member) {
-      const bool is_deselection = whole_roster.find_member(previous.name).has_value();
-      ++notice_count_;
-      journal_.append({.transfer_id = context_.get_announcement().transfer.id,
-                       .member_name = previous.name,
-                       .sequence_number = ++sequence_number_,
-                       .reason = EjectionReason::kRemoved,
-                       .detail = is_deselection
-                                     ? "the push was resumed with --only, which does not select this receiver"
-                                     : "the roster no longer lists this receiver",
-                       .generation = context_.sender.generation,
-                       .address = previous.address,
-                       .is_deselection = is_deselection});
+      append_removal(previous.name, previous.address, whole_roster.find_member(previous.name).has_value());
     } else if (!context_.is_stream() && context_.get_address(*member) != previous.address &&
                members_[*member].is_ejected() && members_[*member].notice->reason != EjectionReason::kOperator) {
       readmit(*member);
@@ -80,24 +69,43 @@ std::vector<Notice> Membership::record_roster_change(const Roster& whole_roster)
   return replacements;
 }
 
-// --only neither starts nor ends an ejection. A removal from the roster ends it.
-void Membership::restore_returning_members() {
-  std::map<std::string, Notice, std::less<>> earlier_notices;
+// Deselected members are not in the recorded roster, so only their notices show that they have left the whole roster.
+void Membership::update_omitted_members(const Roster& whole_roster) {
+  std::map<std::string, Notice, std::less<>> operator_ejections;
+  std::map<std::string, Notice, std::less<>> latest_notices;
   for (const Notice& notice : journal_.get_durable_notices()) {
-    if (!notice.is_deselection) earlier_notices[notice.member_name] = notice;
+    latest_notices[notice.member_name] = notice;
+    if (!notice.is_deselection) operator_ejections.erase(notice.member_name);
+    if (notice.reason == EjectionReason::kOperator) operator_ejections[notice.member_name] = notice;
   }
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     const std::optional<Notice>& latest = members_[member].notice;
     if (!latest || latest->reason != EjectionReason::kRemoved) continue;
-    const Notice& earlier = earlier_notices[latest->member_name];
-    const bool has_moved = latest->address != context_.get_address(member);
-    if (earlier.reason == EjectionReason::kOperator ||
-        (earlier.reason && earlier.reason != EjectionReason::kRemoved && !has_moved)) {
-      append_notice(member, earlier.reason, earlier.detail, earlier.durable_offset);
+    if (const auto entry = operator_ejections.find(latest->member_name); entry != operator_ejections.end()) {
+      append_notice(member, EjectionReason::kOperator, entry->second.detail, entry->second.durable_offset);
     } else {
       readmit(member);
     }
   }
+  for (const auto& [name, ejection] : operator_ejections) {
+    const Notice& latest = latest_notices.at(name);
+    if (latest.is_deselection && !whole_roster.find_member(name))
+      append_removal(name, latest.address, /*is_deselection=*/false);
+  }
+}
+
+void Membership::append_removal(const std::string& member_name, const std::optional<Address>& address,
+                                bool is_deselection) {
+  ++notice_count_;
+  journal_.append({.transfer_id = context_.get_announcement().transfer.id,
+                   .member_name = member_name,
+                   .sequence_number = ++sequence_number_,
+                   .reason = EjectionReason::kRemoved,
+                   .detail = is_deselection ? "the push was resumed with --only, which does not select this receiver"
+                                            : "the roster no longer lists this receiver",
+                   .generation = context_.sender.generation,
+                   .address = address,
+                   .is_deselection = is_deselection});
 }
 
 std::span<const Notice> Membership::apply_durable_notices() {

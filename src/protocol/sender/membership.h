@@ -37,8 +37,10 @@ class Membership {
   }
 
  private:
-  /// Replaces the removal notice of each member that the roster or the selection includes again.
-  void restore_returning_members();
+  /// Replaces the removal notice of each member that the roster or the selection includes again. An operator's ejection
+  /// outlasts a deselection, and ends when `whole_roster` omits the member.
+  void update_omitted_members(const Roster& whole_roster);
+  void append_removal(const std::string& member_name, const std::optional<Address>& address, bool is_deselection);
   void append_notice(MemberIndex member, std::optional<EjectionReason> reason, std::string detail,
                      Offset durable_offset);
 

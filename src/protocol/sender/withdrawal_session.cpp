@@ -185,6 +185,15 @@ std::optional<std::string> WithdrawalSession::check_revocation() const {
     return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",
                        inputs_.label);
   }
+  // The members that have the fleet's version as their current one may be exactly those that are down.
+  const uint64_t absent_count = members_.size() - quorum_.get_answered_voters().count_values({0, members_.size()});
+  if (absent_count > 0 && may_be_dropped_fleet_version(quorum_, inputs_.label) &&
+      is_label_of_earlier_key(quorum_, inputs_.label)) {
+    return fmt::format(
+        "cannot revoke version {:?}, which may be the current one of the {} member(s) that have not answered; roll "
+        "back or send another first",
+        inputs_.label, absent_count);
+  }
   const RangeSet free_voters =
       quorum_.find_voters([](const Vote& vote) { return vote.has_label_vote && !vote.checksum; });
   if (inputs_.is_known_locally || !quorum_.contains_all(free_voters)) return std::nullopt;

@@ -26,10 +26,12 @@ constexpr size_t kMaxSupplierCount = 3;
 /// Lets MemberExchange wait for a conclusive survey.
 struct SurveyWaiter {
   MemberHistory& history;
+  const std::function<TimePoint(TimePoint now)>& probe_releases;
 
   void handle_message(const Message&, TimePoint) const {}
   bool poll(PollTimer& timer) const {
     timer.schedule(history.poll(timer.now));
+    timer.schedule(probe_releases(timer.now));
     return !history.is_survey_inconclusive();
   }
 };
@@ -45,7 +47,7 @@ std::optional<TransferId> import_version(const std::string& version, const Input
     context.history.start_survey(version, includes_unselected);
     context.history.wait_until_idle(TimePoint::clock::now() + kRollbackSurveyTimeout);
     // Without the label in its state, the sender depends on the members' answers.
-    const SurveyWaiter waiter{context.history};
+    const SurveyWaiter waiter{context.history, context.probe_releases};
     if (!is_known) context.exchange.wait_for_session(waiter, TimePoint::clock::now() + context.eject_after);
     context.history.cancel_survey();
     if (kept || &context.history.get_surveyed_roster() == &context.exchange.get_roster()) break;

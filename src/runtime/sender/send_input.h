@@ -71,6 +71,8 @@ struct InputContext {
   Duration eject_after{};
   MemberExchange& exchange;
   RosterQuorum& quorum;
+  /// Lets the run's ReleaseProber ask the members, and returns its next deadline.
+  std::function<TimePoint(TimePoint now)> probe_releases;
   /// Returns the watchdog for the scan of a source, or nullptr. `version` is empty without --version.
   std::function<std::unique_ptr<InputWatchdog>(const std::string& version)> watch_scan;
   std::function<void()> save_record;  ///< Stores the record of `quorum` in the state directory.

@@ -160,10 +160,20 @@ std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input,
   const TransferRequest request{
       runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>(), {}, configuration_.earlier_keys};
   version1::upgrade_sender_transfer(archive_.get_store(), request, *configuration_.topology);
-  return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after,
-                     exchange_, quorum_, watch_scan,
-                     [this] { archive_.save_desired_state(quorum_.get_record().build_stored_record()); },
-                     configuration_.is_input_reopened});
+  auto probe_releases = [this, records = std::vector<MemberRecord>()](TimePoint now) mutable {
+    records.resize(configuration_.whole_topology->roster.members.size());
+    return release_prober_.poll(configuration_.whole_topology, records, now);
+  };
+  try {
+    return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after,
+                       exchange_, quorum_, probe_releases, watch_scan,
+                       [this] { archive_.save_desired_state(quorum_.get_record().build_stored_record()); },
+                       configuration_.is_input_reopened});
+  } catch (const UsageError& error) {
+    const std::optional<std::string> note = release_prober_.describe_incompatible_members();
+    if (!note) throw;
+    throw UsageError(fmt::format("{}; upgrade them first. Without them, {}", *note, error.what()));
+  }
 }
 
 void SendRun::report_blocked_scan(const SenderOptions& options, const std::string& version, bool is_interrupted) const {

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "storage/fs/bad_blocks.h"
@@ -44,11 +46,15 @@ NoticeBatch load_journal(FileSystem& file_system, const Path& path, bool tolerat
   return journal;
 }
 
-void append_readmissions(std::vector<Notice>& notices, bool keeps_removals = false) {
+std::map<std::string, Notice> find_latest_notices(const std::vector<Notice>& notices) {
   std::map<std::string, Notice> latest_notices;
   for (const Notice& notice : notices) latest_notices[notice.member_name] = notice;
-  for (const auto& [member, latest] : latest_notices) {
-    if (!latest.reason || (keeps_removals && latest.reason == EjectionReason::kRemoved)) continue;
+  return latest_notices;
+}
+
+void append_readmissions(std::vector<Notice>& notices, const std::set<EjectionReason>& kept_reasons = {}) {
+  for (const auto& [member, latest] : find_latest_notices(notices)) {
+    if (!latest.reason || kept_reasons.contains(*latest.reason)) continue;
     notices.push_back({.transfer_id = latest.transfer_id,
                        .member_name = member,
                        .sequence_number = notices.back().sequence_number + 1,
@@ -124,7 +130,14 @@ void copy_journal(const SenderStore& state, TransferId successor_id) {
 
 void readmit_journal_members(const SenderStore& state) {
   NoticeBatch journal = load_journal(state.get_file_system(), get_journal_path(state));
-  append_readmissions(journal.notices, /*keeps_removals=*/true);
+  const bool has_other_member = std::ranges::any_of(find_latest_notices(journal.notices), [](const auto& entry) {
+    const Notice& latest = entry.second;
+    return latest.is_deselection ||
+           (latest.reason && latest.reason != EjectionReason::kOperator && latest.reason != EjectionReason::kRemoved);
+  });
+  std::set kept_reasons{EjectionReason::kRemoved};
+  if (has_other_member) kept_reasons.insert(EjectionReason::kOperator);
+  append_readmissions(journal.notices, kept_reasons);
   replace_file(state.get_file_system(), get_journal_path(state), encode_record(journal));
 }
 

@@ -47,7 +47,8 @@ void create_journal(FileSystem& file_system, const Path& transfer_directory, con
 
 /// Durably copies the current transfer's journal for the transfer `successor_id`, which continues its version. Blocks.
 void copy_journal(const SenderStore& state, TransferId successor_id);
-/// Readmits the ejected members of the current transfer, whose NoticeJournal must not be written again.
+/// Readmits the ejected members of the current transfer, whose NoticeJournal must not be written again. An
+/// operator's ejections stay, unless the transfer has no other member, not even one that --only omits.
 void readmit_journal_members(const SenderStore& state);
 
 /// Durably replaces each member name that is a key of `new_names` in the current transfer's notices. Blocks.

@@ -152,6 +152,15 @@ TEST_F(PublicApiTest, FailureNamesTheReleaseOfAFleetWithAnotherWireVersion) {
   EXPECT_THAT(Sender(sender_options).send_dataset(dataset).error.value(), HasSubstr("outdated with treecast 0.3.0"));
 }
 
+TEST_F(PublicApiTest, StatelessRollbackNamesTheReleaseOfAFleetWithAnotherWireVersion) {
+  const InventoryOnlyMember outdated(receiver_options.key_file, {.software_version = "0.4.0"});
+  std::ofstream(sender_options.roster_file) << "name,address\noutdated," << outdated.get_address() << "\n";
+  sender_options.eject_after = 4s;
+
+  EXPECT_THAT([&] { Sender(sender_options).roll_back_dataset(dataset.name, "v1"); },
+              testing::ThrowsMessage<UsageError>(HasSubstr("outdated with treecast 0.4.0")));
+}
+
 TEST_F(PublicApiTest, DamageClosesTheGateWithoutReceiver) {
   {
     const RunningReceiver receiver(receiver_options);
