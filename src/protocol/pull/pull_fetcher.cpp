@@ -141,7 +141,7 @@ void PullFetcher::poll_group(PollTimer& timer) {
   const uint64_t max_backlog_size =
       std::min(window_.get_size() / 4, kStorageBatchSize + get_goodput().get_byte_count(kHeartbeatInterval));
   group_.poll(status.backlog_size > max_backlog_size && status.spool_state == SpoolState::kWritable, timer.now);
-  losses_.poll(missing_, group_.get_reordering_delay(), timer);
+  losses_.poll(missing_, get_known_end(timer.now), group_.get_reordering_delay(), timer);
   if (sample_time_ != timer.now) return;
   for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
     if (const std::optional<MemberIndex> parent = get_parent(stripe))
