@@ -47,6 +47,8 @@ whole scope, and a return would need a wider forward edge. `StripeRoute::detour`
 | A parent counts as behind after 0.9 s instead of 0.3 s | `32x100mbit-loss0-relay`: copies from the sender; moves for each member | 1.13; 30 | 1.03; 0.2. The verdict went from 1.16 to 1.32, and with 1% loss from 1.21 to 1.15 |
 | A near holder beats a far one even if it is behind; a backlogged parent is left only by a member without a backlog; a slow stripe crosses a link later | `starved-host-relay`: copies into the starved host; verdict | 3.45; 56.1 s | 1.17; 52.3 s |
 | A supplier whose lane keeps falling behind is penalized | A root with a tenth of the upload; 10.5 s are possible | 146 s | 11.2 s. Giving only the excess to a farther node took 16.6 s, because the oldest blocks still went to the slow one |
+| Only a supplier that is level in the stripe is blamed, and a member behind a penalized parent still reports a route | Random fleets 77, 154 and 188: verdict; stall | 3.1, over 4, over 4; 24, 49, 155 s | 1.28, 1.91, 1.07; 1, 10, 4 s. The previous row had caused this: whole subtrees moved to the sender |
+| Bytes that exist are requested after 0.3 s if the group's source is idle | Fault seed 65: a gateway announced a stripe that it had already received | No verdict | Delivered |
 
 The first row's timeout for a starved parent also rose, from 2.4 to 3.6 s.
 
@@ -72,13 +74,38 @@ cannot be forwarded, one that gets less idles its heads, and the horizon then st
 - The uplinks are the cause, and neither the downlinks nor the queues' size.
 - An even, smooth sender is enough: everything below it is then limited by its input. Blocks of 250 kB are not smooth at this rate, since one of
   them is 160 ms of a head's link.
-- Keeping clients in step works without an estimate, because the slowest connection's controller then serves for all. It is not built, since a client
-  with a slow link of its own would hold up the others. The next thing to try is to hold a client back only while all connections of the server see a
-  queue, with blocks that scale with the dataset's size.
+- **Keeping clients in step failed.** The 8.99 above was a lucky run. With the final controller, a server held a client two records ahead of the slowest
+  while that client's connection saw a queue of 0, 1 or 3 ms. `32x100mbit-loss1-relay` took 1.19 to 1.34 instead of 1.15, and `three-sites-relay`'s healthy
+  members 1.64 to 2.0 instead of 1.24, with 2.6 copies across a link. Twelve hard random fleets went from a median of 1.22 to 1.42 or more. First records of 32 kB gained nothing either.
+- What is left to try is the variant that did work: the sender releases the log at one rate just below its *own* uplink's, in blocks that scale with the
+  dataset's size. The queueing delay that all its connections share shows that rate. It holds back no site, since none can be faster than the sender.
 - Without any reaction to lag, the 250 MB case took 1.51 instead of 1.16, so moving overdue ranges does help.
 - I first blamed the first version of the congestion controller. Its replacement changed little.
 - **Real processes** over TCP with BBR took 1.47 T1 in `32x100mbit-loss1`, in one run on saturated CPUs, and 1.65 at 50 Mbit/s. TCP's acknowledgments also
   share the full links, so it may be the wrong connection for slow ones.
+
+## Against release 0.4.0
+
+Real processes on an idle machine with 32 virtual CPUs, three alternating runs of `bench.compare`, with 9a7286a and bec8b8fb. The last five cases ran side by side on
+separate CPUs, with datagram connections.
+
+| Case | 0.4.0 | Old engine, new storage path | Pull, datagrams | Pull, TCP |
+| --- | --- | --- | --- | --- |
+| `fast-relay`, Gbit/s; `mbuffer` reached 9.7 to 11.7 | 4.02, 4.34, 3.99 | 4.11, 4.52, 3.84 | 3.31, 4.24, 3.60 | **6.05, 6.33, 5.93** |
+| Its heads, CPU s/GB | 2.6 to 2.9 | 2.7 to 2.9 | 2.7 to 2.8 | 2.9 to 3.7 |
+| Its sender with file digests, CPU s/GB | 3.4 to 4.0 | 3.2 to 3.3 | 4.3 to 5.6 | 3.6 to 4.1 |
+| `fast-multicast`, Gbit/s | 5.53, 5.46, 4.66 | **3.74, 4.00, 3.89** | | |
+| Its leaves, CPU s/GB | 1.9 to 2.2 | 2.5 to 2.8 | | |
+| `unequal-sites`: the worst site over its T1 | 2.21, 2.16, 2.05 | | 1.38, 1.39, 1.37 | |
+| `site-return`: copies | 6.03, 6.03, 5.92 | | **1.07** three times | |
+| The same: highest rate over the cap | 6.1 to 6.6 | | 1.02 to 1.03 | |
+| `relay-faults`, over the bound | 1.25, 1.21, 1.24 | | 1.44, 1.43, 1.41 | |
+| `cpu-by-rate`: CPU s/GB at 80 Mbit/s | 9.7, 8.5, 8.6 | | 6.3, 6.6, 6.1 | |
+| The same over that at 800 | 2.52, 2.04, 2.04 | | 1.73, 1.88, 1.68 | |
+| `8x1gbit-loss1` by relay, T1 | 1.15, 1.16, 1.16 | | 1.20, 1.17, 1.22 | |
+
+The engine wins where sites differ, and loses where all uploads are full. Multicast on the default engine has become a quarter slower on 12 CPUs; on four
+it is unchanged.
 
 ## Not done
 
