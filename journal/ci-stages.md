@@ -56,7 +56,6 @@ So the CPU-bound stages need 18 minutes of 32 cores, and the suite then leaves f
 
 | Change | Gain |
 | --- | --- |
-| clang-tidy and the ASan simulations run on half of the CPUs, and the real-time stages on the other half | 7 minutes, estimated |
 | Each simulation, and each batch of 10 seeds, is a test of its own, and the longest start first | The tail is the longest test, about 8 minutes under TSan, instead of the longest shard. `sim_fuzz` no longer waits for 15 free slots |
 | The later builds run at nice 19 | They fill that tail instead of stretching it |
 | Precompiled system headers and `-g1` | A build with `-g` and without them took 83 CPU minutes, and one with them and no debug information 47 |
@@ -73,3 +72,13 @@ As a check, the 1,496 tests ran with four workers on two CPUs, beside simulation
 | Unity builds, for the compiler or for clang-tidy | Not tried, for the same reason: many files have equal names in anonymous namespaces. Several of clang-tidy's checks also see only the main file |
 | Lighter headers | The codec is not the cost: `tagged_codec.h` takes 0.05 of `member_session.cpp`'s 4.2 s in clang's front end. The largest item is the move constructor of `MessageBody`, 0.5 s in each file that includes `transfer_context.h` |
 | Under TSan, only the one simulation that starts a thread | Would save about 5 minutes. Kept for the case that the run still exceeds 30 |
+
+### The first full run missed the goal
+
+It took 39 minutes on 28 CPUs of a busy machine, with an empty ccache. The builds and the simulations under TSan took 18 minutes, the process tests 11, the
+simulations under ASan 13 and clang-tidy 9, the last two on 14 CPUs.
+
+In that run, the real-time stages had only the other 14 CPUs, which was meant to save 7 minutes. `test_partitioned_racks_in_capped_site.py` then failed with a stall of just over 10 s.
+That stall depends on the load, in 0.4.0 too: with ten copies of the test on seven CPUs, 10 of 20 runs of 0.4.0 exceeded 10 s, and 13 of 20 of this code.
+With five copies, each stalled for 6.8 to 8.3 s in five runs, and the pull engine for 4.5 to 5.7 s in three. Starting the old engine's stall timer once the
+sender's ticks stop did not help (11 of 20). The real-time stages therefore have the whole machine again.

@@ -61,7 +61,9 @@ def test_removal_from_the_roster_ends_an_operator_ejection(cluster):
     *others, member = cluster.receivers
     eject_and_interrupt(cluster, member)
     cluster.write_roster(others)
-    assert start_slow_run(cluster).terminate() == 1
+    sender = start_slow_run(cluster)
+    wait_until(lambda: member.get_transfer(DATASET).get("ejection_reason") == "removed", "the removal is recorded")
+    assert sender.terminate() == 1
     cluster.write_roster(cluster.receivers)
 
     assert member.name in start_push(cluster).wait_for_report(0, 60)["delivered"]
@@ -86,7 +88,10 @@ def test_absent_member_is_readmitted_after_a_deselection(cluster, is_selected_al
     sender = start_slow_run(cluster, *EJECT_SOON)
     wait_until(lambda: f"ejected {member.name}" in sender.read_log(), "the member is ejected")
     assert sender.terminate() == 1
-    assert start_slow_run(cluster, *select_members(*others[:2])).terminate() == 1
+    sender = start_slow_run(cluster, *select_members(*others[:2]))
+    # The journal stores this deselection together with that of `member`.
+    wait_until(lambda: "does not select this receiver" in others[-1].read_log(), "the deselection is recorded")
+    assert sender.terminate() == 1
     cluster.start_receivers([member])
 
     report = start_push(cluster, *(select_members(member) if is_selected_alone else ())).wait_for_report(0, 60)
