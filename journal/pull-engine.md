@@ -105,7 +105,9 @@ separate CPUs, with datagram connections.
 | `8x1gbit-loss1` by relay, T1 | 1.15, 1.16, 1.16 | | 1.20, 1.17, 1.22 | |
 
 The engine wins where sites differ, and loses where all uploads are full. Multicast on the default engine has become a quarter slower on 12 CPUs; on four
-it is unchanged.
+it is unchanged. Under `perf`, in one run each, it reached 2.65 against 5.15 Gbit/s. Sealing took 5.1 instead of 1.9 CPU seconds, so most of the data was
+also sent by unicast: members lose the group's packets or leave it. The pool's wake-ups and page faults take about 4 s more than the old threads did. Which of the
+data path's changes causes the loss is not isolated. That machine has no VAES, so AES-GCM takes 0.44 s/GB each way, a third of the relay's CPU time over TCP.
 
 ## Not done
 
