@@ -90,7 +90,7 @@ def test_absent_member_is_readmitted_after_a_deselection(cluster, is_selected_al
     assert sender.terminate() == 1
     sender = start_slow_run(cluster, *select_members(*others[:2]))
     # The journal stores this deselection together with that of `member`.
-    wait_until(lambda: "does not select this receiver" in others[-1].read_log(), "the deselection is recorded")
+    wait_until(lambda: "does not select this receiver" in others[-1].process.read_log(), "the deselection is recorded")
     assert sender.terminate() == 1
     cluster.start_receivers([member])
 
