@@ -22,10 +22,10 @@ DELAY_WRAPPER += ["-e", "trace=pwrite64"]
     [(300_000, False), (100_000, False), (100_000, True), (300_000, True)],
 )
 def test_write_during_the_receivers_own_is_repaired(create_cluster, file_size, keeps_file_open):
-    cluster = create_cluster(2, data_path=DataPath.LOOPBACK)
-    receiver = cluster.receivers[0]
-    # Only a re-hash finds the write to a large file that stays open.
+    # Only a re-hash finds the write to a large file that stays open. Its repair needs a second holder.
     needs_audit = file_size == 300_000 and keeps_file_open
+    cluster = create_cluster(2 if needs_audit else 1, data_path=DataPath.LOOPBACK)
+    receiver = cluster.receivers[0]
     receiver.start("--audit-interval", "2s" if needs_audit else "0s", wrapper=DELAY_WRAPPER)
     receiver.wait_until_ready()
     cluster.start_receivers(cluster.receivers[1:])
