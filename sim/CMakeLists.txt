@@ -19,12 +19,3 @@ foreach(first_seed RANGE 1 500 10)
     add_test(NAME sim_fuzz_basic.${first_seed} COMMAND ${fuzz_command} --basic-faults)
   endif()
 endforeach()
-
-# Seeds 1 to 100 with the pull engine.
-if(NOT TREECAST_SANITIZE MATCHES thread)
-  foreach(first_seed RANGE 1 100 10)
-    math(EXPR last_seed "${first_seed} + 9")
-    add_test(NAME sim_fuzz_pull.${first_seed} COMMAND treecast-sim fuzz --seeds ${first_seed}..${last_seed} --jobs 1)
-    set_property(TEST sim_fuzz_pull.${first_seed} PROPERTY ENVIRONMENT TREECAST_ENGINE=datagram)
-  endforeach()
-endif()

@@ -299,8 +299,7 @@ void DatagramConnector::send_batches(TimePoint now) {
 
 bool is_pull_engine_selected() {
   const char* value = std::getenv("TREECAST_ENGINE");
-  const std::string_view engine = value ? value : "";
-  return engine == "datagram" || engine == "tcp";
+  return value == nullptr || std::string_view(value) != "push";
 }
 
 }  // namespace treecast

@@ -41,7 +41,7 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
   connections_ = std::make_unique<DatagramConnections>(endpoint_, transport_, key_ring_, counters_);
   environment_.connector = &connections_->get_connector();
   dispatcher_.set_connector(connections_->get_connector());
-  if (const char* engine = std::getenv("TREECAST_ENGINE"); !engine || std::string_view(engine) != "tcp") return;
+  if (const char* engine = std::getenv("TREECAST_ENGINE"); engine && std::string_view(engine) == "datagram") return;
   tcp_connections_ = std::make_unique<TcpConnections>(loop_, endpoint_, key_ring_, connections_->get_connector());
   environment_.connector = &tcp_connections_->get_connector();
   if (const std::optional<std::string> warning = tcp_connections_->get_warning())
