@@ -23,6 +23,42 @@ struct EncodedMember {
   void visit_fields(auto& visit) { visit(name, address, site, rack); }
 };
 
+/// After the members come the optional columns in ascending order, each as this tag and its values. A column that no
+/// member uses is omitted, so that it does not change the roster's digest.
+enum class OptionalColumn : uint8_t {
+  kArchives = 1,  ///< A RangeSet of member indexes.
+  kMaxValue = kArchives
+};
+
+void encode_optional_columns(const Roster& roster, Encoder& encoder) {
+  RangeSet archives;
+  for (MemberIndex member = 0; member < roster.members.size(); ++member) {
+    if (roster.members[member].role == MemberRole::kArchive) archives.insert_value(member);
+  }
+  if (!archives.empty()) encoder(OptionalColumn::kArchives, archives);
+}
+
+/// Returns false unless the rest of the input is what encode_optional_columns() writes.
+bool decode_optional_columns(Decoder& decoder, std::vector<RosterRow>& rows) {
+  for (OptionalColumn column{}; !decoder.get_remaining().empty();) {
+    const OptionalColumn previous_column = column;
+    decoder(column);
+    if (column <= previous_column) return false;
+    switch (column) {
+      case OptionalColumn::kArchives: {
+        RangeSet archives;
+        decoder(archives);
+        if (archives.empty() || archives.get_upper_bound() > rows.size()) return false;
+        for (size_t index = 0; index < rows.size(); ++index) {
+          if (archives.contains_value(index)) rows[index].role = MemberRole::kArchive;
+        }
+        break;
+      }
+    }
+  }
+  return decoder.is_valid();
+}
+
 [[noreturn]] void throw_row_error(const RosterRow& row, const std::string& cause) {
   throw UsageError(row.line_number > 0 ? fmt::format("line {}: {}", row.line_number, cause) : cause);
 }
@@ -76,7 +112,8 @@ void append_member(Roster& roster, RosterRow row) {
                             .address = row.address,
                             .site = static_cast<uint32_t>(roster.site_names.size() - 1),
                             .rack = static_cast<uint32_t>(roster.rack_names.size() - 1),
-                            .host = is_first ? 0 : roster.members.back().host + (is_new_host ? 1 : 0)});
+                            .host = is_first ? 0 : roster.members.back().host + (is_new_host ? 1 : 0),
+                            .role = row.role});
 }
 
 }  // namespace
@@ -91,8 +128,13 @@ std::optional<MemberIndex> Roster::find_member(std::string_view name) const {
 std::vector<RosterRow> Roster::list_rows() const {
   std::vector<RosterRow> rows;
   rows.reserve(members.size());
-  for (const Member& member : members)
-    rows.push_back({member.name, member.address, site_names[member.site], rack_names[member.rack]});
+  for (const Member& member : members) {
+    rows.push_back({.name = member.name,
+                    .address = member.address,
+                    .site = site_names[member.site],
+                    .rack = rack_names[member.rack],
+                    .role = member.role});
+  }
   for (const auto& [member, error] : address_errors) rows[member].address_error = error;
   return rows;
 }
@@ -142,7 +184,10 @@ Bytes encode_roster(const Roster& roster) {
     if (previous == nullptr || previous->rack != member.rack) encoded.rack = roster.rack_names[member.rack];
     previous = &member;
   }
-  return encode(encoded_members);
+  Bytes bytes = encode(encoded_members);
+  Encoder encoder(bytes);
+  encode_optional_columns(roster, encoder);
+  return bytes;
 }
 
 std::optional<Roster> decode_roster(ByteView bytes) {
@@ -162,7 +207,7 @@ std::optional<Roster> decode_roster(ByteView bytes) {
     row.position = rows.size();
     rows.push_back(row);
   }
-  if (!decoder.get_remaining().empty()) return std::nullopt;
+  if (!decode_optional_columns(decoder, rows)) return std::nullopt;
   try {
     return build_roster(std::move(rows));
   } catch (const UsageError&) {

@@ -20,12 +20,18 @@ constexpr size_t kMaxSiteCount = 32;
 /// In bytes of UTF-8. Also limits the names of sites and racks.
 constexpr size_t kMaxMemberNameSize = 128;
 
+enum class MemberRole : uint8_t {
+  kOrdinary,
+  kArchive,  ///< Supplies the bytes of a stream that the other members have trimmed.
+};
+
 struct Member {
   std::string name;
   Address address;    ///< All zeros if the host name did not resolve. Nothing is sent to such a member.
   uint32_t site = 0;  ///< Index into Roster::site_names.
   uint32_t rack = 0;  ///< Index into Roster::rack_names; unique across sites.
   uint32_t host = 0;  ///< Equal for members with the same site, rack and IP address.
+  MemberRole role = MemberRole::kOrdinary;
 
   bool has_address() const { return address.port != 0; }
 };
@@ -38,6 +44,7 @@ struct RosterRow {
   size_t line_number = 0;     ///< For error messages; 0 if the row is not from a file.
   std::string address_error;  ///< Why `address` is all zeros.
   size_t position = 0;        ///< Orders the hosts of a rack, ahead of their addresses. See continue_roster().
+  MemberRole role = MemberRole::kOrdinary;
 };
 
 /// The receivers of a transfer, sorted by site, rack, position and address, so that row order has no effect and each

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 #include "topology/csv_reader.h"
 #include "topology/roster_checks.h"
@@ -24,6 +26,7 @@ struct Columns {
   std::optional<size_t> address;
   std::optional<size_t> site;
   std::optional<size_t> rack;
+  std::optional<size_t> role;
 };
 
 [[noreturn]] void throw_line_error(size_t line_number, std::string_view cause) {
@@ -46,7 +49,7 @@ Columns find_columns(CsvRecord header) {
     std::erase(header.fields.front(), '"');
   }
   return {find_column(header, "name"), find_column(header, "address"), find_column(header, "site"),
-          find_column(header, "rack")};
+          find_column(header, "rack"), find_column(header, "role")};
 }
 
 /// Removes the header and the lines above it from `text`.
@@ -61,18 +64,33 @@ Header take_header(std::string_view& text) {
   throw_line_error(1, "expected a header with the columns 'name' and 'address', such as name,address,site,rack");
 }
 
-/// Returns the row, without its IP address, and the row's host.
+/// An export of an inventory has roles of its own, such as "compute", and may list several in one field.
+MemberRole parse_role(const std::string& field, size_t line_number) {
+  std::vector<std::string> words;
+  boost::split(words, field, boost::is_any_of(",;|/+ \t\r\n"));
+  if (std::ranges::any_of(words, [](const std::string& word) { return boost::iequals(word, "archive"); }))
+    return MemberRole::kArchive;
+  if (boost::icontains(field, "archiv"))
+    throw_line_error(
+        line_number,
+        fmt::format("the role {:?} resembles 'archive'; write 'archive', or another name for a member that is none",
+                    field));
+  return MemberRole::kOrdinary;
+}
+
+std::string get_field(const CsvRecord& record, std::optional<size_t> column) {
+  return column && *column < record.fields.size() ? record.fields[*column] : std::string();
+}
+
+/// Returns the row, without its IP address and role, and the row's host.
 std::pair<RosterRow, std::string> parse_row(const CsvRecord& record, const Columns& columns) {
-  const auto get_field = [&](std::optional<size_t> column) {
-    return column && *column < record.fields.size() ? record.fields[*column] : std::string();
-  };
   try {
-    const HostPort host_port = split_host_port(get_field(columns.address));
-    if (host_port.port == 0) throw UsageError(fmt::format("the port of '{}' is 0", get_field(columns.name)));
-    return {{get_field(columns.name),
+    const HostPort host_port = split_host_port(get_field(record, columns.address));
+    if (host_port.port == 0) throw UsageError(fmt::format("the port of '{}' is 0", get_field(record, columns.name)));
+    return {{get_field(record, columns.name),
              {.port = host_port.port},
-             compose_characters(get_field(columns.site)),
-             compose_characters(get_field(columns.rack)),
+             compose_characters(get_field(record, columns.site)),
+             compose_characters(get_field(record, columns.rack)),
              record.line_number},
             host_port.host};
   } catch (const UsageError& error) {
@@ -147,6 +165,7 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
     }
     check_no_row_is_quoted(*record, delimiter, columns);
     std::tie(rows.emplace_back(), hosts.emplace_back()) = parse_row(*record, columns);
+    rows.back().role = parse_role(get_field(*record, columns.role), record->line_number);
   }
   if (const auto line_number = reader.get_error_line_number()) {
     throw_line_error(*line_number, "unbalanced quotation mark; quote the whole field, and double the marks inside it");

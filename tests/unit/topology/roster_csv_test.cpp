@@ -31,6 +31,21 @@ TEST(RosterCsv, ReadsTheFormsThatSpreadsheetsAndEditorsSave) {
   }
 }
 
+TEST(RosterCsv, RoleMarksArchives) {
+  const Roster roster = parse_without_resolver(
+      "name,address,Role\na,::1,archive\nb,::2,compute\nc,::3\nd,::4, ARCHIVE \ne,::5,\"login, archive\"\n");
+  using enum MemberRole;
+  std::vector<MemberRole> roles;
+  for (const RosterRow& row : decode_roster(encode_roster(roster)).value().list_rows()) roles.push_back(row.role);
+  EXPECT_THAT(roles, testing::ElementsAre(kArchive, kOrdinary, kOrdinary, kArchive, kArchive));
+  EXPECT_USAGE_ERROR(parse_without_resolver("name,address,role\na,::1,archives"), "line 2: the role \"archives\"");
+}
+
+TEST(RosterCsv, OtherRolesDoNotChangeTheEncoding) {
+  EXPECT_EQ(encode_roster(parse_without_resolver("name,address,role\na,::1,compute\nb,::2,\n")),
+            encode_roster(parse_without_resolver("name,address\na,::1\nb,::2\n")));
+}
+
 TEST(RosterCsv, NamesAreArbitraryText) {
   const std::string longest(kMaxMemberNameSize, 'x');
   const Roster roster =

@@ -53,6 +53,17 @@ TEST(Roster, DecoderRejectsMalformedInput) {
   EXPECT_FALSE(decode_roster(encode_roster(roster)));
 }
 
+TEST(Roster, DecoderRejectsMalformedOptionalColumns) {
+  const auto decode_with_suffix = [](const Bytes& suffix) {
+    Bytes bytes = encode_roster(build_roster({{"a", resolve_address("127.0.0.1:1")}}));
+    bytes.insert(bytes.end(), suffix.begin(), suffix.end());
+    return decode_roster(bytes);
+  };
+  EXPECT_EQ(decode_with_suffix({1, 1, 0, 1}).value().members[0].role, MemberRole::kArchive);
+  for (const Bytes& suffix : std::vector<Bytes>{{1}, {1, 0}, {1, 1, 0, 2}, {1, 1, 0, 1, 1, 1, 0, 1}, {100}})
+    EXPECT_FALSE(decode_with_suffix(suffix));
+}
+
 TEST(Roster, InfersTheSenderSiteFromTheLongestPrefix) {
   const Roster roster = build_roster({{"a", resolve_address("127.1.127.255"), "east"},
                                       {"b", resolve_address("127.1.200.1"), "north"},
