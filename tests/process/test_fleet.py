@@ -1,6 +1,8 @@
 """Rehearses the fleet acceptance test with 9 hosts of 2 receivers, each host on its own loopback address."""
 
 import json
+import math
+import random
 import subprocess
 import sys
 import time
@@ -8,9 +10,14 @@ import tomllib
 
 import pytest
 
+from tools.fleet.copies import hash_copies
+from tools.fleet.datasets import combine_digests
 from tools.fleet.progress import ProgressRecorder
+from tools.fleet.schedule import read_schedule
 from tools.fleet.settings import load_settings
+from tools.fleet.values import FleetError
 from tools.testbed.datasets import invert_bytes, list_files_by_size
+from tools.testbed.hashing import hash_files
 from tools.testbed.nodes import query_status
 from tools.testbed.polling import wait_until
 from tools.testbed.ports import reserve_port
@@ -107,7 +114,7 @@ def test_next_version_reuses_the_unchanged_files(fleet):
 def test_push_with_a_restarted_host_a_lost_host_and_a_congested_rack(fleet):
     assert fleet.run_command(ALL_HOSTS, "start --fanout") == ""
     fleet.run_command([0], "generate 16MB --seed 1")
-    fleet.run_command(ALL_HOSTS, "record-trees faults")
+    fleet.run_command(ALL_HOSTS, "sample faults")
     fleet.run_command(ALL_HOSTS, "impair north/r1 5mbit --after 2 --duration 3")
     push = fleet.start_command(0, *"push faults --timeout 120 -- --max-rate 20mbit --eject-after 10s".split())
     fleet.wait_for_data(2)
@@ -208,6 +215,78 @@ def test_measure_reports_the_received_rate(fleet):
     fleet.run_command(ALL_HOSTS, f"measure capacity 40mbit {options}")
     summary = fleet.summarize_run("capacity")
     assert 0 < summary["bottleneck_mbit_s"] <= summary["received_mbit_s"]["offered_40"]["p50"] < 60
+
+
+SCHEDULE = """
+size = "2MB"
+setup_s = 10
+check_s = 8
+interval_s = 0.2
+
+[[slot]]
+name = "limit"
+kind = "command"
+setup_s = 2
+run_s = 5
+check_s = 1
+environment = {OFFSET = 10}
+command = "echo seconds=$((OFFSET + FLEET_HOST_INDEX))"
+time_pattern = 'seconds=([0-9]+)'
+
+[[slot]]
+name = "first"
+kind = "push"
+relay = true
+run_s = 15
+"""
+
+
+def test_series_runs_every_slot_and_tabulate_compares_them(fleet):
+    schedule_path = fleet.directory / "schedule.toml"
+    schedule_path.write_text(SCHEDULE)
+    fleet.run_command(ALL_HOSTS, f"series {schedule_path} --at {time.time() + 3}")
+    assert fleet.summarize_run("first")["members"]["verified"] == 18
+
+    command = [sys.executable, "-m", "tools.fleet", "tabulate", fleet.directory / "output", "first", "limit"]
+    command += ["--limit", "limit", "--plot", fleet.directory / "plot.svg"]
+    output = subprocess.check_output(command, cwd=REPOSITORY_ROOT, text=True)
+    table = [[cell.strip() for cell in line.split("|")[1:-1]] for line in output.splitlines() if "|" in line]
+    rows = {cells[0]: cells[1:] for cells in table}
+    assert rows["Copies right; wrong"] == ["18; 0", ""]
+    assert rows["Complete"][1] == "14.0 / 18.0 / 18.0 / 18.0"
+    assert "unfinished" not in rows["Complete"][0]
+    verdict_s = float(rows["Time to the verdict"][0])
+    assert float(rows["Over the limit of 18.0 s"][0]) == pytest.approx(verdict_s / 18, abs=0.01)
+    assert f"| limit | {fleet.hosts[8]} | 18.0 |" in output
+    assert "first" in (fleet.directory / "plot.svg").read_text()
+
+
+@pytest.mark.parametrize(
+    "old_text, new_text, message",
+    [
+        ("relay", "relays", "slot 2: unknown key relays"),
+        ('"2MB"', "2", "slot 1: invalid size 2"),
+        ('"first"', '"limit"', "slot 2: the name limit is not unique"),
+        ("run_s = 15", "", "slot 2: run_s is missing"),
+        ('"push"', '"next-version"', "slot 2: a next-version slot must follow a push"),
+    ],
+)
+def test_invalid_schedule_names_the_slot_and_the_key(tmp_path, old_text, new_text, message):
+    (tmp_path / "schedule.toml").write_text(SCHEDULE.replace(old_text, new_text))
+    with pytest.raises(FleetError, match=message):
+        read_schedule(tmp_path / "schedule.toml")
+
+
+def test_copies_that_diverge_have_their_own_digests(tmp_path):
+    content = random.Random(1).randbytes(1_000_000)
+    variants = [content, content, content[:-1], content + b"x", content[:600_000] + bytes(400_000), b""]
+    directories = [tmp_path / str(index) for index in range(len(variants))]
+    for directory, variant in zip(directories, variants):
+        directory.mkdir()
+        (directory / "file").write_bytes(variant)
+    (directories[1] / "extra").write_text("extra")
+    assert hash_copies(directories, math.inf) == {path: combine_digests(hash_files(path)) for path in directories}
+    assert all(isinstance(digest, TimeoutError) for digest in hash_copies(directories, 0).values())
 
 
 def test_stall_ends_at_progress_or_completion():

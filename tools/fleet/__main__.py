@@ -7,7 +7,8 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from tools.fleet import capacity, check, datasets, lifecycle, links, sender, settings, streams, summary, trees
+from tools.fleet import capacity, check, datasets, lifecycle, links, phase_table, sampler, sender, series, settings
+from tools.fleet import streams, summary
 from tools.fleet.values import FleetError, parse_count, parse_name, parse_rate, parse_seconds, parse_size
 
 Parsers = dict[str, argparse.ArgumentParser]
@@ -26,9 +27,12 @@ _HANDLERS: dict[str, Callable[..., int | None]] = {
     "push": sender.push_source,
     "stream": sender.send_stream,
     "read-stream": streams.start_readers,
-    "record-trees": trees.start_tree_recorder,
+    "sample": sampler.start_sampler,
+    "record-trees": sampler.start_sampler,
+    "series": series.run_series,
     "check": check.check_host,
     "summarize": summary.summarize_run,
+    "tabulate": phase_table.print_phase_tables,
 }
 _TIMEOUTS_S = {
     "start": 15,
@@ -37,7 +41,8 @@ _TIMEOUTS_S = {
     "push": 480,
     "stream": 480,
     "read-stream": 900,
-    "record-trees": 300,
+    "sample": 900,
+    "record-trees": 900,
     "check": 180,
 }
 
@@ -83,14 +88,26 @@ def _add_workload_options(parsers: Parsers) -> None:
     parsers["change"].add_argument("--percent", type=float, default=2)
     parsers["change"].add_argument("--seed", required=True)
     parsers["time-read"].add_argument("dataset", type=parse_name, help="the name of the run that first pushed it")
-    for name in ("push", "check"):
+    for name in ("push", "sample", "check"):
         parsers[name].add_argument("--dataset", type=parse_name, help="the earlier run whose next version this is")
 
     parsers["stream"].add_argument("rate", type=parse_rate)
     parsers["stream"].add_argument("duration", type=parse_seconds, help="seconds")
     for name in ("push", "stream"):
         parsers[name].add_argument("--relay", action="store_true", help="do not use the fan-out daemon")
+    for name in ("push", "stream", "sample", "record-trees"):
         parsers[name].add_argument("--interval", type=parse_seconds, default=1, help="seconds between status samples")
+    parsers["series"].add_argument("schedule", type=Path, help="TOML file with a [[slot]] table for each run")
+
+
+def _add_table_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("runs", type=parse_name, nargs="+", help="one column for each")
+    limits = parser.add_mutually_exclusive_group()
+    limits.add_argument("--limit", type=parse_name, metavar="RUN", help="the run whose time is the limit")
+    limits.add_argument("--t1-rate", type=parse_rate, help="the limit is the first run's size at this rate")
+    parser.add_argument("--last", type=parse_count, default=3, help="number of last hosts to explain")
+    parser.add_argument("--plot", type=Path, help="an .svg or .png file; requires matplotlib")
 
 
 def _add_summary_options(parser: argparse.ArgumentParser) -> None:
@@ -109,15 +126,17 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
     parser.add_argument("--work-directory", type=Path, default="~/.local/state/treecast-fleet")
     subparsers = parser.add_subparsers(dest="command", required=True)
     parsers = {name: subparsers.add_parser(name, help=handler.__doc__) for name, handler in _HANDLERS.items()}
-    for name in ("measure", "push", "stream", "read-stream", "record-trees", "check", "summarize"):
+    for name in ("measure", "push", "stream", "read-stream", "sample", "record-trees", "check", "summarize"):
         parsers[name].add_argument("run", type=parse_name, help="the run's name")
-    for name in ("impair", "measure", "push", "stream"):
-        parsers[name].add_argument("--at", type=parse_seconds, default=0, required=name == "measure", help="Unix time")
+    for name in ("impair", "measure", "push", "stream", "series"):
+        is_required = name in ("measure", "series")
+        parsers[name].add_argument("--at", type=parse_seconds, default=0, required=is_required, help="Unix time")
     for name, timeout_s in _TIMEOUTS_S.items():
         parsers[name].add_argument("--timeout", type=parse_seconds, default=timeout_s, help=f"default: {timeout_s} s")
     _add_host_options(parsers)
     _add_workload_options(parsers)
     _add_summary_options(parsers["summarize"])
+    _add_table_options(parsers["tabulate"])
     separator_index = words.index("--") if "--" in words else len(words)
     arguments = parser.parse_args(words[:separator_index])
     if "run" in arguments:
@@ -130,7 +149,7 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
 
 def run_command(arguments: argparse.Namespace) -> int | None:
     handler = _HANDLERS[arguments.command]
-    if arguments.command == "summarize":
+    if arguments.command in ("summarize", "tabulate"):
         return handler(arguments)
     work_directory = arguments.work_directory.expanduser().absolute()
     if arguments.command == "configure":

@@ -7,14 +7,13 @@ import re
 import subprocess
 import time
 
-from tools.fleet.datasets import combine_digests
+from tools.fleet.copies import hash_copies
 from tools.fleet.links import STATISTICS_FILE
-from tools.fleet.processes import Daemon, list_daemons
+from tools.fleet.processes import Daemon, list_daemons, stop_daemons
+from tools.fleet.sampler import SAMPLER_DAEMON, get_parents_path
 from tools.fleet.settings import Settings
 from tools.fleet.streams import READERS_DAEMON, get_reader_path
-from tools.fleet.trees import get_parents_path
 from tools.fleet.values import FleetError, Record, read_record, write_record
-from tools.testbed.hashing import hash_files
 from tools.testbed.polling import wait_until
 
 _MAX_WARNING_COUNT = 8
@@ -68,20 +67,23 @@ def _collect_warnings(settings: Settings) -> Record:
 def check_host(settings: Settings, arguments: argparse.Namespace) -> None:
     """Hashes every copy and writes this host's record. Fails, after writing it, if a receiver has no complete copy."""
     deadline = time.monotonic() + arguments.timeout
+    reader_timeout_s = min(_READER_TIMEOUT_S, arguments.timeout)
     with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not Daemon(settings, READERS_DAEMON).find_pid(), "the readers exit", _READER_TIMEOUT_S)
+        wait_until(lambda: not Daemon(settings, READERS_DAEMON).find_pid(), "the readers exit", reader_timeout_s)
+    stop_daemons([Daemon(settings, SAMPLER_DAEMON)], force=False)
     names = settings.local_host.list_receivers()
     receivers = {name: _inspect_receiver(settings, arguments.run, arguments.dataset, name) for name in names}
     record = {"roster_digest": settings.hash_roster(), "receivers": receivers, "fanout": _inspect_fanout(settings)}
+    copy_holders = {}
     for name, receiver in receivers.items():
         copy_directory = settings.receivers_directory / name / "datasets" / arguments.dataset / "current"
         if receiver["reader"].get("exit_code") == 0:
             receiver["digest"] = receiver["reader"].pop("digest")
         elif copy_directory.exists():
-            try:
-                receiver["digest"] = combine_digests(hash_files(copy_directory, deadline))
-            except OSError as error:
-                receiver["error"] = str(error)[-_MAX_LINE_LENGTH:]
+            copy_holders[copy_directory] = receiver
+    for copy_directory, digest in hash_copies(list(copy_holders), deadline).items():
+        field = "error" if isinstance(digest, OSError) else "digest"
+        copy_holders[copy_directory][field] = str(digest)[-_MAX_LINE_LENGTH:]
     write_record(settings.get_output_path(arguments.run, "check.json"), record | _collect_warnings(settings))
     if missing_count := sum("digest" not in receiver for receiver in receivers.values()):
         raise FleetError(f"no digest: {missing_count}/{len(names)}")

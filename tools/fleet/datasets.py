@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tools.fleet.settings import Settings
-from tools.fleet.values import FleetError, write_record
+from tools.fleet.values import FleetError, read_record, write_record
 from tools.testbed.hashing import hash_files
 
 SOURCE_DIRECTORY = "source"
@@ -24,6 +24,12 @@ _PARETO_SHAPE = 0.7
 def combine_digests(digests: dict[str, str]) -> str:
     """Returns one digest that covers every path and file digest."""
     return hashlib.sha256(json.dumps(digests, sort_keys=True).encode()).hexdigest()
+
+
+def measure_source_size(settings: Settings) -> int:
+    """Returns 0 if there is no source."""
+    paths = read_record(settings.run_directory / SOURCE_DIGESTS_FILE)
+    return sum((settings.run_directory / SOURCE_DIRECTORY / path).stat().st_size for path in paths)
 
 
 def _write_file(path: Path, size: int, generator: random.Random) -> None:

@@ -60,7 +60,7 @@ def describe_timing(run: Run, names: set[str], t1_s: float | None) -> Record:
     }
 
 
-def _compute_feedback_rates(run: Run) -> Record:
+def compute_feedback_rates(run: Run) -> Record:
     """The steady state consists of the sampling intervals that end with 10% to 90% of the content sent."""
     rates, steady_rates = [], []
     for previous, sample in itertools.pairwise(run.sender["series"]):
@@ -93,7 +93,7 @@ def describe_traffic(run: Run) -> Record:
     relay_bytes = origins["head_relay_bytes"] + counters["relay_bytes_sent"]
     parents = {name: receiver["transfer"].get("parents", []) for name, receiver in run.receivers.items()}
     return {
-        "sender_received_packets_per_s": _compute_feedback_rates(run),
+        "sender_received_packets_per_s": compute_feedback_rates(run),
         "limit_cause_samples": dict(Counter(sample["limit"]["cause"] for sample in run.sender["series"])),
         "producer_max_lag_s": run.sender["source"].get("max_lag_s"),
         "reused_bytes": counters["reused_bytes"],

@@ -5,6 +5,7 @@ import functools
 import time
 from collections.abc import Callable
 
+from tools.fleet.datasets import SOURCE_DIGESTS_FILE, SOURCE_DIRECTORY
 from tools.fleet.links import LINKS_FILE, STATISTICS_FILE, update_link_plan
 from tools.fleet.processes import Daemon, list_daemons, stop_daemons
 from tools.fleet.settings import FANOUT_PORT_OFFSET, FIRST_RECEIVER_PORT_OFFSET, Settings
@@ -58,9 +59,15 @@ def stop_host(settings: Settings, arguments: argparse.Namespace) -> None:
     stop_daemons(list_daemons(settings), arguments.kill)
 
 
+def remove_run_data(settings: Settings, keep_source: bool) -> None:
+    stop_daemons(list_daemons(settings), force=True)
+    kept_names = (SOURCE_DIRECTORY, SOURCE_DIGESTS_FILE)
+    run_paths = [path for path in settings.run_directory.glob("*") if path.name not in kept_names]
+    for path in [settings.receivers_directory, *(run_paths if keep_source else [settings.run_directory])]:
+        if path.exists():
+            remove_path(path)
+
+
 def clean_host(settings: Settings, _: argparse.Namespace) -> None:
     """Kills the processes and deletes the copies, source, state and logs. Keeps the settings and the output."""
-    stop_daemons(list_daemons(settings), force=True)
-    for directory in (settings.receivers_directory, settings.run_directory):
-        if directory.exists():
-            remove_path(directory)
+    remove_run_data(settings, keep_source=False)

@@ -21,11 +21,16 @@ _LOG_LIMITER = "dd bs=4096 count=4096 status=none; exec cat >/dev/null"
 _STATE, _USER_TICKS, _SYSTEM_TICKS, _START_TICKS = 0, 11, 12, 19
 
 
-def _read_stat_fields(pid: int) -> list[str]:
+def _read_process_file(pid: int, name: str) -> str:
+    """Returns an empty string if the process has exited."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return Path(f"/proc/{pid}/{name}").read_text()
     except (FileNotFoundError, ProcessLookupError):
-        return []
+        return ""
+
+
+def _read_stat_fields(pid: int) -> list[str]:
+    return _read_process_file(pid, "stat").rpartition(")")[2].split()
 
 
 class Daemon:
@@ -69,7 +74,9 @@ class Daemon:
         if not (pid := self.find_pid()):
             return {}
         fields = _read_stat_fields(pid)
-        peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+        peak_kib = re.findall(r"VmHWM:\s*(\d+)", _read_process_file(pid, "status"))
+        if not fields:
+            return {}
         return {
             "cpu_s": (int(fields[_USER_TICKS]) + int(fields[_SYSTEM_TICKS])) / os.sysconf("SC_CLK_TCK"),
             "peak_memory_bytes": 1024 * sum(map(int, peak_kib)),

@@ -8,7 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tools.fleet.datasets import SOURCE_DIGESTS_FILE, SOURCE_DIRECTORY, combine_digests
+from tools.fleet.datasets import SOURCE_DIGESTS_FILE, SOURCE_DIRECTORY, combine_digests, measure_source_size
 from tools.fleet.processes import Daemon
 from tools.fleet.progress import ProgressRecorder
 from tools.fleet.settings import FANOUT_PORT_OFFSET, SENDER_PORT_OFFSET, Settings
@@ -54,7 +54,7 @@ def _wait_for_exit(process: subprocess.Popen[bytes], timeout_s: float) -> bool:
 
 def _monitor_sender(settings: Settings, arguments: argparse.Namespace, process: subprocess.Popen[bytes]) -> Record:
     """Samples the status until `process` exits. After --timeout it sends SIGTERM, which still produces a report."""
-    recorder = ProgressRecorder()
+    recorder, start_time = ProgressRecorder(), time.time()
     deadline = time.monotonic() + arguments.timeout
     try:
         while time.monotonic() < deadline and not _wait_for_exit(process, arguments.interval):
@@ -68,6 +68,7 @@ def _monitor_sender(settings: Settings, arguments: argparse.Namespace, process: 
             process.wait()
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return {
+        "start_time": start_time,
         "exit_code": process.returncode,
         "report": read_record(settings.run_directory / _REPORT_FILE),
         "usage": {"cpu_s": usage.ru_utime + usage.ru_stime, "peak_memory_bytes": usage.ru_maxrss * 1024},
@@ -100,8 +101,7 @@ def push_source(settings: Settings, arguments: argparse.Namespace) -> int:
     if not (digests := read_record(settings.run_directory / SOURCE_DIGESTS_FILE)):
         raise FleetError("there is no source: run generate")
     source_directory = settings.run_directory / SOURCE_DIRECTORY
-    byte_count = sum((source_directory / path).stat().st_size for path in digests)
-    source = {"bytes": byte_count, "digest": combine_digests(digests)}
+    source = {"bytes": measure_source_size(settings), "digest": combine_digests(digests)}
     process = _start_sender(settings, arguments, "send", source_directory, "--dataset", arguments.dataset)
     return _finish_run(settings, arguments.run, _monitor_sender(settings, arguments, process) | {"source": source})
 

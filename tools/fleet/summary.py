@@ -2,19 +2,12 @@
 
 import argparse
 import json
-from pathlib import Path
 
 from tools.fleet import figures
-from tools.fleet.values import FleetError, Record, read_record
+from tools.fleet.values import FleetError, Record, load_records
 from tools.fleet.verdict import Expectations, Run, find_missed_goals, find_violations
 
 _MAX_LISTED_COUNT = 12
-
-
-def _load_records(directories: list[Path], run_name: str, suffix: str) -> dict[str, Record]:
-    """Maps host names to records. A record in a later directory replaces the same host's in an earlier one."""
-    paths = [path for directory in directories for path in sorted(directory.rglob(f"{run_name}/*{suffix}"))]
-    return {path.name.removesuffix(suffix): read_record(path) for path in paths}
 
 
 def _describe_run(run: Run, arguments: argparse.Namespace) -> Record:
@@ -36,12 +29,12 @@ def _describe_run(run: Run, arguments: argparse.Namespace) -> Record:
 
 
 def _build_summary(arguments: argparse.Namespace) -> Record:
-    senders = list(_load_records(arguments.directories, arguments.run, ".sender.json").values())
-    if not senders and (capacities := _load_records(arguments.directories, arguments.run, ".capacity.json")):
+    senders = list(load_records(arguments.directories, arguments.run, ".sender.json").values())
+    if not senders and (capacities := load_records(arguments.directories, arguments.run, ".capacity.json")):
         return figures.describe_capacity(capacities)
     if len(senders) != 1 or not senders[0]["report"]:
         raise FleetError(f"expected exactly one {arguments.run}/HOST.sender.json, with a report")
-    checks = _load_records(arguments.directories, arguments.run, ".check.json")
+    checks = load_records(arguments.directories, arguments.run, ".check.json")
     return _describe_run(Run(senders[0], checks), arguments)
 
 

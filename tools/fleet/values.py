@@ -69,8 +69,19 @@ def read_record(path: Path) -> Record:
     return dict(json.loads(path.read_bytes())) if path.exists() else {}
 
 
+def load_records(directories: list[Path], run_name: str, suffix: str) -> dict[str, Record]:
+    """Maps host names to records. A record in a later directory replaces the same host's in an earlier one."""
+    paths = [path for directory in directories for path in sorted(directory.rglob(f"{run_name}/*{suffix}"))]
+    return {path.name.removesuffix(suffix): read_record(path) for path in paths}
+
+
+def select_percentile(ordered: list[float], fraction: float) -> float:
+    """Returns the nearest-rank percentile of the ascending values `ordered`."""
+    return ordered[math.ceil(fraction * len(ordered)) - 1]
+
+
 def compute_percentiles(values: Iterable[float]) -> dict[str, float]:
     """Returns the nearest-rank p50, p99 and maximum, or an empty dictionary without `values`."""
     ordered = sorted(values)
     fractions = {"p50": 0.5, "p99": 0.99, "max": 1.0} if ordered else {}
-    return {name: round(ordered[math.ceil(fraction * len(ordered)) - 1], 3) for name, fraction in fractions.items()}
+    return {name: round(select_percentile(ordered, fraction), 3) for name, fraction in fractions.items()}
