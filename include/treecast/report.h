@@ -69,6 +69,8 @@ struct SendReport {
   /// The run was cancelled, or superseded by a later one, so it should not be repeated automatically. Not in the JSON.
   bool is_failure_permanent = false;
   bool is_stopped = false;  ///< Sender::stop() is the only cause of the failure. Not in the JSON.
+  /// Set if a standby reports the verdict of another host: that sender's address. All members are then `unconfirmed`.
+  std::optional<std::string> leader;
 };
 
 /// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster

@@ -92,6 +92,8 @@ struct DatasetInput {
   /// large files after the verdict. Off by default, so that a report can be checked with sha256sum; see
   /// journal/file-digests.md.
   bool omits_file_digests = false;
+  /// Several hosts run this push. One leads, and another continues it once a majority of the members has lost that one.
+  bool is_standby = false;
 };
 
 struct PreviewedFile {
@@ -124,6 +126,8 @@ struct StreamInput {
   bool only_ends = false;   ///< Ends the unfinished stream at its spooled offset, and reads no input.
   /// If the unfinished stream has another base than `base`, first ends and delivers it, and then starts a new one.
   bool ends_previous = false;
+  /// Like DatasetInput::is_standby. Needs a `command` that replays the stream from $TREECAST_INPUT_OFFSET.
+  bool is_standby = false;
 };
 
 /// Sends datasets and streams to a roster of running receivers, one at a time.

@@ -13,6 +13,7 @@ auto get_rank(const LabelBinding& binding) {
 }
 auto get_rank(const RevocationProposal& proposal) { return std::tie(proposal.generation, proposal.is_abandoned); }
 uint64_t get_rank(const EjectionList& list) { return list.generation; }
+auto get_rank(const LeaderEjections& list) { return std::tie(list.generation, list.sequence_number); }
 
 // Each of these is transitive: true if `newer` replaces `older`, given that its rank is not lower.
 bool has_scope_of(const Announcement& newer, const Announcement& older) {
@@ -37,6 +38,7 @@ bool has_scope_of(const RevocationProposal& newer, const RevocationProposal& old
 }
 
 bool has_scope_of(const EjectionList& /*newer*/, const EjectionList& /*older*/) { return true; }
+bool has_scope_of(const LeaderEjections& /*newer*/, const LeaderEjections& /*older*/) { return true; }
 
 template <typename Entry>
 bool is_replaced(const Entry& entry, const std::vector<Entry>& entries) {
@@ -109,6 +111,7 @@ void DesiredState::merge(const DesiredState& other) {
   merge_entries(cancellations, other.cancellations, kMaxCancellationCount, [](const auto&) { return true; });
   merge_entries(revocation_proposals, other.revocation_proposals, 0, [](const auto&) { return false; });
   merge_entries(ejection_lists, other.ejection_lists, 0, [](const auto&) { return false; });
+  merge_entries(leader_ejections, other.leader_ejections, 0, [](const auto&) { return false; });
   std::erase_if(revocation_proposals, [&](const auto& entry) { return is_revoked(entry.value.label); });
   const uint64_t min_generation = get_min_generation();
   std::erase_if(ejection_lists, [&](const auto& entry) { return entry.value.generation < min_generation; });
@@ -127,6 +130,7 @@ DesiredState DesiredState::find_missing_entries(DesiredState other) const {
     return is_replaced(entry, revocation_proposals) || is_revoked(entry.value.label);
   });
   std::erase_if(other.ejection_lists, [&](const auto& entry) { return is_replaced(entry, ejection_lists); });
+  std::erase_if(other.leader_ejections, [&](const auto& entry) { return is_replaced(entry, leader_ejections); });
   return other;
 }
 
@@ -146,6 +150,7 @@ void DesiredState::remove_invalid_entries(const Verifier& verifier) {
   std::erase_if(decisions, is_invalid);
   std::erase_if(revocation_proposals, is_invalid);
   std::erase_if(ejection_lists, is_invalid);
+  std::erase_if(leader_ejections, is_invalid);
   std::erase_if(labels, [&](const LabelEntry& entry) {
     return !is_valid_label(entry.label) || !entry.verify(verifier) ||
            entry.value.label_hash != TransferIdentity{.name = name, .version = entry.label}.compute_label_hash();
@@ -161,6 +166,13 @@ const Signed<Decision>* DesiredState::find_retirement() const {
     if (entry.value.kind == DecisionKind::kRetirement) return &entry;
   }
   return nullptr;
+}
+
+const LeaderEjections* DesiredState::find_leader_ejections(const TransferIdentity& transfer) const {
+  if (leader_ejections.empty()) return nullptr;
+  const LeaderEjections& list = leader_ejections.front().value;
+  const bool applies = kind == TransferKind::kStream ? list.transfer_id == transfer.id : list.label == transfer.version;
+  return applies ? &list : nullptr;
 }
 
 const Decision* DesiredState::find_latest_roster() const {

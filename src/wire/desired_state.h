@@ -75,6 +75,29 @@ struct EjectionList {
   void visit_fields(auto& visit) { visit(slot_name, label, generation, entries); }
 };
 
+/// The ejections of a sender that has standbys, which its successor keeps. See EjectionRecorder.
+struct LeaderEjections {
+  static constexpr std::string_view kSignatureContext = "treecast leader ejections 1";
+
+  struct Entry {
+    std::string member_name;
+    EjectionReason reason = EjectionReason::kUnknown;
+    Offset durable_offset = 0;  ///< See Notice.
+
+    bool operator==(const Entry&) const = default;
+    void visit_fields(auto& visit) { visit(member_name, reason, durable_offset); }
+  };
+
+  std::string slot_name;
+  std::string label;           ///< Of a dataset.
+  TransferId transfer_id = 0;  ///< Of a stream.
+  uint64_t generation = 0;
+  uint64_t sequence_number = 0;  ///< Orders the lists of one generation.
+  std::vector<Entry> entries;
+
+  void visit_fields(auto& visit) { visit(slot_name, label, Fixed{transfer_id}, generation, sequence_number, entries); }
+};
+
 /// A set of entries, each signed by a sender. Merging takes the union and drops the entries that others replace, so its
 /// result depends on neither order nor repetition. Each list is sorted, the newest entry first.
 struct DesiredState {
@@ -97,6 +120,7 @@ struct DesiredState {
   std::vector<std::string> fleet_labels;
   std::vector<Signed<RevocationProposal>> revocation_proposals;  ///< Until their label is revoked.
   std::vector<Signed<EjectionList>> ejection_lists;  ///< The latest, until the next fleet-wide verdict or retirement.
+  std::vector<Signed<LeaderEjections>> leader_ejections;  ///< The latest.
 
   /// Returns the entries that `announcement` implies, which may be none.
   static DesiredState from_announcement(const Signed<Announcement>& announcement);
@@ -110,7 +134,7 @@ struct DesiredState {
 
   bool empty() const {
     return announcements.empty() && decisions.empty() && labels.empty() && cancellations.empty() &&
-           revocation_proposals.empty() && ejection_lists.empty();
+           revocation_proposals.empty() && ejection_lists.empty() && leader_ejections.empty();
   }
   std::string get_slot_name() const { return TransferIdentity{.kind = kind, .name = name}.get_slot_name(); }
   const Announcement* find_fleet_announcement() const;
@@ -127,10 +151,12 @@ struct DesiredState {
   bool is_withdrawn(const Announcement& announcement) const;
   /// Returns the cancellation of the unfinished run `announcement`, or of a later run of its label, or nullptr.
   const Cancellation* find_cancellation(const Announcement& announcement) const;
+  /// Returns the list of this stream, or of the label of this dataset, or nullptr.
+  const LeaderEjections* find_leader_ejections(const TransferIdentity& transfer) const;
 
   void visit_fields(auto& visit) {
     visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records, fleet_labels,
-          revocation_proposals, ejection_lists);
+          revocation_proposals, ejection_lists, leader_ejections);
   }
 };
 

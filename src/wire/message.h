@@ -12,6 +12,7 @@
 #include "wire/holdings.h"
 #include "wire/name_hash.h"
 #include "wire/object_messages.h"
+#include "wire/standby_messages.h"
 #include "wire/state_messages.h"
 #include "wire/stream_messages.h"
 #include "wire/summary.h"
@@ -242,7 +243,8 @@ using MessageBody =
                  Signed<Notice>, NoticeAcknowledgment, Signed<DoctorRequest>, DoctorProbe, DoctorReply, ObjectQuery,
                  ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
                  StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply, BlockQuery, BlockReply,
-                 MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal, HoldingsQuery, Holdings>;
+                 MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal, HoldingsQuery, Holdings,
+                 LeaderQuery, LeaderReply>;
 
 struct Message {
   MessageBody body;
