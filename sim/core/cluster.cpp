@@ -88,6 +88,7 @@ void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {
       if (index % options_.receivers_per_host == 0) add_host(shard, options_.processor);
       const Node& node = add_node(fmt::format("n{}", nodes_.size()), shard);
       rows.push_back({node.get_name(), node.get_address(), site_name, fmt::format("r{:06}", rack_index)});
+      if (options_.archives.contains_value(node.get_index())) rows.back().role = MemberRole::kArchive;
     }
   }
 }

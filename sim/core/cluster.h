@@ -22,6 +22,7 @@ struct ClusterOptions {
   /// Hosts by site and rack. Replaces the four fields above; call apply_rack_sizes() after setting it.
   std::vector<std::vector<uint32_t>> rack_sizes;
   uint32_t receivers_per_host = 1;
+  RangeSet archives;          ///< The receivers with that role.
   uint32_t sender_count = 1;  ///< Nodes on the sender's host, which has its own rack in site 0.
 
   /// Both directions of each host's link, except that loss, reordering and duplication apply to its input only.

@@ -14,7 +14,7 @@ class DiskStorage {
   DiskStorage(Node& node, Machine& machine, const Verifier& verifier, const WorldOptions& options)
       : executors_(node, machine),
         store_(machine.file_system, executors_.get_executors(), verifier,
-               {.data_directory = kDataDirectory, .stream_spool_size = options.stream_spool_size}) {}
+               {.data_directory = kDataDirectory, .stream_spool_size = options.get_spool_size(node.get_index())}) {}
 
   DiskReplicaStore& get_store() { return store_; }
   TimePoint poll(TimePoint now) {

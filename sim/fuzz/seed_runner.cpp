@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "sim/core/child_processes.h"
+#include "sim/fuzz/archive_world.h"
 #include "sim/fuzz/fault_injector.h"
 #include "sim/fuzz/random_operator.h"
 #include "sim/fuzz/random_options.h"
@@ -160,6 +161,7 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
   if (seed % kRivalSeedInterval == 0) run_rival_senders(options, random);
   if (seed % kRivalSeedInterval == kRosterChangeRemainder) run_roster_changes(options, random, 2 * transfer_duration);
   if (seed % 2 == 1 && options.stream_size > 0) run_stream_with_host_losses(options, random);
+  if (seed % 2 == 0 && options.stream_size > 0) run_stream_with_archives(options);
   if (seed % kRivalSeedInterval == kRackFaultRemainder && !options.uses_basic_faults) run_rack_fault(options, random);
   return seed % kRivalSeedInterval == kLongTransferRemainder ? run_long_transfers(options, random)
                                                              : CursorCountsByKind{};

@@ -27,11 +27,16 @@ struct WorldOptions {
   Rate stream_rate = Rate::from_mbit(0.25);
   uint64_t stream_buffer_size = kMiB;
   uint64_t stream_spool_size = 16 * kMiB;
+  uint64_t archive_spool_size = 16 * kMiB;  ///< Replaces stream_spool_size for ClusterOptions::archives.
 
   /// Random schedules omit storage outages, unreadable records, restored senders, clock offsets and key rotations.
   bool uses_basic_faults = false;
   /// If set, it gets the description of each fault of a FaultInjector, and of each event of a FleetOperator.
   std::function<void(std::string_view)> fault_observer;
+
+  uint64_t get_spool_size(MemberIndex member) const {
+    return cluster.archives.contains_value(member) ? archive_spool_size : stream_spool_size;
+  }
 };
 
 }  // namespace treecast::sim

@@ -217,6 +217,8 @@ class Replica : public LogReader {
   virtual std::optional<Offset> find_intact_frame(Offset offset, ByteView /*bytes*/) const { return offset; }
   /// Durably clears LogExtent::is_catching_up. Requires is_open; repeated calls are cheap.
   virtual void finish_catch_up() {}
+  /// From now on, a stream's spool trims its oldest released bytes, read or not, only when it is full.
+  virtual void set_archive(bool /*is_archive*/) {}
   /// Starts ReplicaStatus::live_range at `frame_begin`, and looks for a header there. Moving the cursor, or closing it
   /// with nullopt, soon erases the incomplete frames that it leaves behind from get_received(). The call is
   /// refused until a dataset's manifest is stored. A `frame_begin` that is no frame boundary costs only time.

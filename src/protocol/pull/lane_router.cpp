@@ -5,6 +5,7 @@
 #include "protocol/backoff.h"
 #include "protocol/head/announcer.h"
 #include "protocol/pull/pull_service.h"
+#include "protocol/stream/archives.h"
 
 namespace treecast {
 namespace {
@@ -79,10 +80,34 @@ bool LaneRouter::is_importer(const Candidate& candidate) const {
 
 bool LaneRouter::can_wait_at(const Candidate& candidate, TimePoint now) const {
   return candidate.is_usable(now) && !candidate.is_demoted(now) && candidate.route->prospect == Prospect::kRouted &&
-         candidate.route->detour != context_.self && (candidate.is_earlier || is_importer(candidate));
+         candidate.route->detour != context_.self &&
+         (candidate.is_earlier || is_importer(candidate) || &candidate == archive_);
 }
 
-void LaneRouter::select_parent(Urgency urgency, TimePoint now) {
+bool LaneRouter::may_be_trimmed(Offset offset, TimePoint now) const {
+  // A member that has started while the sender is down does not know the release point.
+  const auto has_trimmed = [&](const Candidate& candidate) {
+    return candidate.route && candidate.route->prospect == Prospect::kTrimmed &&
+           now - candidate.reply_time < 2 * kRefreshInterval;
+  };
+  return context_.is_stream() && (is_released(context_, offset) || std::ranges::any_of(candidates_, has_trimmed));
+}
+
+Candidate* LaneRouter::select_archive(Offset offset, TimePoint now) {
+  if (!archives_) {
+    archives_.emplace();
+    for (const MemberIndex node : list_archives(context_)) {
+      add_candidate(node, CandidateKind::kNeighbour);
+      archives_->push_back(find_candidate(node));
+    }
+  }
+  const auto archive = std::ranges::find_if(*archives_, [&](const Candidate* candidate) {
+    return candidate->holds(offset, now) && !candidate->is_demoted(now);
+  });
+  return archive == archives_->end() ? nullptr : *archive;
+}
+
+void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint now) {
   Candidate* const planned = &candidates_.front();
   Candidate* parent = nullptr;
   Candidate* fallback = nullptr;
@@ -106,6 +131,10 @@ void LaneRouter::select_parent(Urgency urgency, TimePoint now) {
       break;
     }
   }
+  const bool lacks_route = !parent && state_ == State::kSearching;
+  needs_archive_ = (lacks_route || urgency == Urgency::kStarved) && may_be_trimmed(needed_offset, now);
+  archive_ = needs_archive_ ? select_archive(needed_offset, now) : nullptr;
+  if (lacks_route && archive_ && can_wait_at(*archive_, now)) parent = archive_;
   const auto get_parent_distance = [&] { return parent ? parent->get_distance() : Distance::kSender; };
   const Distance distance = get_parent_distance();
   for (Candidate& candidate : candidates_) {
@@ -133,7 +162,7 @@ void LaneRouter::select_parent(Urgency urgency, TimePoint now) {
 
 void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
   if (std::exchange(urgency_, urgency) < Urgency::kOverdue && urgency >= Urgency::kOverdue) change_time_ = timer.now;
-  select_parent(urgency, timer.now);
+  select_parent(need.offset, urgency, timer.now);
   const bool is_searching = urgency == Urgency::kStarved || (state_ == State::kSearching && urgency != Urgency::kIdle);
   if (is_searching) add_candidates(CandidateKind::kNeighbour);
   for (Candidate& candidate : candidates_) {
@@ -160,7 +189,8 @@ void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
 std::optional<Duration> LaneRouter::get_query_interval(const Candidate& candidate, Urgency urgency,
                                                        TimePoint now) const {
   const bool is_searching = urgency == Urgency::kStarved || (state_ == State::kSearching && urgency != Urgency::kIdle);
-  const bool is_in_use = &candidate == parent_ || &candidate == &candidates_.front() || !candidate.requested.empty();
+  const bool is_in_use = &candidate == parent_ || &candidate == &candidates_.front() || !candidate.requested.empty() ||
+                         (needs_archive_ && is_archive(context_, candidate.peer.get_node()));
   if (!is_in_use && !is_searching) {
     if (candidate.kind == CandidateKind::kNeighbour || candidate.peer.get_node() == kSenderIndex) return std::nullopt;
     const bool is_near = parent_ && candidate.get_distance() <= parent_->get_distance();

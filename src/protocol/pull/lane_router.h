@@ -58,6 +58,9 @@ enum class Urgency : uint8_t {
 /// route itself. A nearer *importer*, which already fetches the stripe from outside a scope that it shares with this
 /// member, takes precedence, so that one copy crosses the scope's link. No cycle forms: a request waits at a later
 /// member only inside such a scope, and that member's own requests leave the scope.
+///
+/// If no predecessor has a route to a stream's released bytes, the nearest archive is the parent, as long as it holds
+/// the first missing byte.
 class LaneRouter {
  public:
   LaneRouter(const TransferContext& context, PeerTable& peers, StripeIndex stripe);
@@ -89,7 +92,11 @@ class LaneRouter {
 
   void add_candidate(MemberIndex node, CandidateKind kind);
   void add_candidates(CandidateKind kind);
-  void select_parent(Urgency urgency, TimePoint now);
+  void select_parent(Offset needed_offset, Urgency urgency, TimePoint now);
+  /// True if the ordinary members may have trimmed a stream's byte at `offset`.
+  bool may_be_trimmed(Offset offset, TimePoint now) const;
+  /// Adds the archives to the candidates, and returns the nearest that holds `offset`, or nullptr.
+  Candidate* select_archive(Offset offset, TimePoint now);
   bool is_importer(const Candidate& candidate) const;
   /// Returns nullopt for a candidate that needs no query.
   std::optional<Duration> get_query_interval(const Candidate& candidate, Urgency urgency, TimePoint now) const;
@@ -102,6 +109,9 @@ class LaneRouter {
   std::optional<CandidateKind> added_kind_;
   Candidate* parent_ = nullptr;
   State state_ = State::kPending;
+  std::optional<std::vector<Candidate*>> archives_;  ///< Nearest first. Unset until the lane has needed one.
+  bool needs_archive_ = false;
+  Candidate* archive_ = nullptr;  ///< Stands in for the predecessors, which have trimmed the needed byte.
 
   TimePoint change_time_ = kInfinitePast;  ///< Of parent_, or when the lane became overdue.
   Urgency urgency_ = Urgency::kIdle;

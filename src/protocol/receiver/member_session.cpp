@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/head/aggregation.h"
+#include "protocol/stream/archives.h"
 
 namespace treecast {
 namespace {
@@ -38,7 +39,9 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       claimant_(context_, inputs.vote),
       reporter_(context_),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
-      contact_time_(now) {}
+      contact_time_(now) {
+  replica_.set_archive(is_archive(context_, context_.self));
+}
 
 FetchEngine& MemberSession::create_fetcher(TimePoint now) {
   if (!context_.environment.connector) return *(push_fetcher_ = std::make_unique<Fetcher>(context_, replica_, now));

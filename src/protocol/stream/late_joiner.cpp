@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/head/announcer.h"
+#include "protocol/stream/archives.h"
 
 namespace treecast {
 namespace {
@@ -53,9 +54,9 @@ void LateJoiner::poll(PollTimer& timer) {
   }
   // The bytes of a damaged frame arrive again and again, which is no progress.
   const Offset needed_offset = is_frame_suspect() ? consumed_end_ : replica_.get_received().get_contiguous_end(0);
-  const bool is_released = is_concluded() || needed_offset < context_.sender.release_offset;
-  if (!is_released && needed_offset > status.retained_begin) entry_margin_ = 0;
-  const bool is_waiting = is_released && status.is_open && !status.failure && !status.published_digest &&
+  const bool lacks_released_bytes = is_released(context_, needed_offset);
+  if (!lacks_released_bytes && needed_offset > status.retained_begin) entry_margin_ = 0;
+  const bool is_waiting = lacks_released_bytes && status.is_open && !status.failure && !status.published_digest &&
                           status.spool_state != SpoolState::kUnread;
   if (std::exchange(needed_offset_, needed_offset) != needed_offset || !is_waiting) {
     search_.reset();
@@ -79,6 +80,7 @@ void LateJoiner::poll(PollTimer& timer) {
 void LateJoiner::start_search(TimePoint now) {
   search_.emplace(context_.generate_token(), now);
   for (const MemberIndex neighbour : find_neighbours(*context_.topology, context_.self)) search_->extents[neighbour];
+  for (const MemberIndex archive : list_archives(context_)) search_->extents[archive];
   if (is_concluded()) search_->proven_release_offset = kMaxOffset;
 }
 

@@ -6,10 +6,10 @@
 
 namespace treecast {
 
-/// Moves a stream's member past released bytes that no neighbour retains, to the oldest frame that one does.
+/// Moves a stream's member past released bytes that no neighbour or archive retains, to the oldest frame that one does.
 ///
-///   stalled below the release point --> query the neighbours and the sender --> fetch the entry frame's header -->
-///   skip
+///   stalled below the release point --> query the neighbours, the archives and the sender -->
+///   fetch the entry frame's header --> skip
 class LateJoiner {
  public:
   LateJoiner(const TransferContext& context, Replica& replica, const Verifier& verifier)

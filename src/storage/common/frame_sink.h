@@ -112,6 +112,8 @@ class FrameSink {
   virtual LogExtent get_extent(uint64_t /*entry_margin*/) const { return {}; }
   /// See Replica. Belongs to group 2.
   virtual void finish_catch_up() {}
+  /// See Replica. Does not block.
+  virtual void set_archive(bool /*is_archive*/) {}
   /// Makes the next open() continue a stream at the frame with this verified header. Does not block.
   virtual void request_skip(const FrameHeader& /*header*/) {}
   /// Returns true if another process has found damage in the published copy, or has deleted it.

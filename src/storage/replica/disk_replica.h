@@ -56,6 +56,7 @@ class DiskReplica final : public Replica {
   std::optional<uint64_t> skip_to_frame(Offset offset, ByteView header) override;
   std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const override;
   void finish_catch_up() override;
+  void set_archive(bool is_archive) override { context_.sink->set_archive(is_archive); }
   void set_live_cursor(std::optional<Offset> frame_begin) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
   void set_publication_blocked(bool is_blocked) override { is_publication_blocked_ = is_blocked; }

@@ -298,9 +298,10 @@ FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_o
   const SpoolFiles& files = spool_.get_files();
   WriteResult result;
   const auto get_size = [&] { return replaced_spools_->get_size() + (end - segments.front().log_offset); };
-  const bool keeps_unread = !retention_size_;
+  const std::optional<uint64_t> retention_size = is_archive_ ? capacity_ : retention_size_;
+  const bool keeps_unread = !retention_size;
   const auto get_data_size = [&] { return replaced_spools_->get_data_size() + (end - segments.front().log_offset); };
-  while (get_size() > capacity_ || get_data_size() > retention_size_.value_or(capacity_)) {
+  while (get_size() > capacity_ || get_data_size() > retention_size.value_or(capacity_)) {
     unread_replaced_size_ = 0;
     if (replaced_spools_->trim_segment(keeps_unread)) continue;
     unread_replaced_size_ = replaced_spools_->get_size();

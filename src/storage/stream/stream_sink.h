@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "storage/common/frame_sink.h"
 #include "storage/stream/ahead_frames.h"
 #include "storage/stream/chain_verifier.h"
@@ -31,6 +33,7 @@ class StreamSink final : public FrameSink {
   }
   LogExtent get_extent(uint64_t entry_margin) const override;
   void finish_catch_up() override;
+  void set_archive(bool is_archive) override { is_archive_ = is_archive; }
   void request_skip(const FrameHeader& header) override;
   bool has_damage_mark() override;
 
@@ -58,6 +61,7 @@ class StreamSink final : public FrameSink {
   const StreamBranch branch_;
   const uint64_t capacity_;
   const std::optional<uint64_t> retention_size_;
+  std::atomic<bool> is_archive_ = false;  ///< Replaces retention_size_ with capacity_.
   const bool is_public_;
   const Verifier verifier_;
   Spool spool_;
