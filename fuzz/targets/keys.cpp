@@ -4,7 +4,9 @@
 namespace treecast::fuzz {
 
 std::vector<Bytes> generate_seeds() {
-  return convert_to_seeds({"# comment\n" + format_sender_key({}), format_receiver_key({})});
+  return convert_to_seeds({"# comment\n" + format_sender_key({}), format_receiver_key({}),
+                           format_sender_key({.scope = {{"a-*"}}}),
+                           format_receiver_key({.scope = {{"a?", "b[!0-9]"}}})});
 }
 
 void check_input(ByteView input) {

@@ -51,6 +51,11 @@ struct StreamInventory {
   uint64_t generation = 0;          ///< See TransferStatus.
 };
 
+struct KeyInventory {
+  std::string public_key;          ///< In hexadecimal, as in receiver.key.
+  std::vector<std::string> scope;  ///< Globs. Empty if the key is valid for every name.
+};
+
 struct MemberInventory {
   std::string name;
   std::string address;
@@ -63,6 +68,7 @@ struct MemberInventory {
   std::vector<StreamInventory> streams;
   std::vector<DatasetInventory> retired_datasets;  ///< Those of which no version remains.
   std::optional<AuditStatus> audit;                ///< Unset before release 0.5.0.
+  std::vector<KeyInventory> keys;                  ///< The sender keys that it accepts. Empty before release 0.5.0.
 };
 
 struct FleetInventory {

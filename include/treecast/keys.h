@@ -1,11 +1,15 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
 namespace treecast {
 
 /// Writes a new cluster's sender.key and receiver.key, with mode 0600, into `output_directory`, which is created if
-/// necessary. Throws UsageError if either file exists.
-void create_cluster_keys(const std::filesystem::path& output_directory);
+/// necessary. With `scope_patterns`, the key is valid only for the dataset and stream names that match one of those
+/// globs. Throws UsageError if either file exists, or a pattern is invalid.
+void create_cluster_keys(const std::filesystem::path& output_directory,
+                         const std::vector<std::string>& scope_patterns = {});
 
 }  // namespace treecast

@@ -50,6 +50,16 @@ std::string describe_audit(const MemberInventory& member) {
          (member.audit->damage_count > 0 ? ", has found damage" : "");
 }
 
+/// Ignores the order of the key file's lines.
+std::string describe_keys(const MemberInventory& member) {
+  std::set<std::string> keys;
+  for (const KeyInventory& key : member.keys) {
+    const std::string scope = key.scope.empty() ? "all names" : fmt::to_string(fmt::join(key.scope, " "));
+    keys.insert(fmt::format("{:.12} for {}", key.public_key, scope));
+  }
+  return keys.empty() ? "not reported" : fmt::to_string(fmt::join(keys, "; "));
+}
+
 /// Maps each heading of the summary to its classifier.
 std::map<std::string, Classifier> list_subjects(const FleetInventory& inventory, const std::string& name,
                                                 const std::string& expected_label) {
@@ -73,7 +83,9 @@ std::map<std::string, Classifier> list_subjects(const FleetInventory& inventory,
     }
   }
   if (subjects.size() == 1 && !name.empty()) subjects[name] = std::bind_front(describe_dataset, name);
-  if (name.empty()) subjects["treecast audit"] = describe_audit;
+  if (!name.empty()) return subjects;
+  subjects["treecast audit"] = describe_audit;
+  subjects["treecast keys"] = describe_keys;
   return subjects;
 }
 

@@ -6,12 +6,18 @@ namespace treecast {
 
 void add_keygen_command(CLI::App& application) {
   CLI::App& command = add_command(application, "keygen", "Create a cluster's sender.key and receiver.key");
-  command.footer("Example:\n  treecast keygen --output-dir keys");
+  command.footer(
+      "Examples:\n  treecast keygen --output-dir keys\n  treecast keygen --output-dir team-a --scope 'team-a-*'");
   const auto output_directory = std::make_shared<std::filesystem::path>();
   add_directory_option(command, "--output-dir", *output_directory, "Existing key files are never overwritten")
       ->required();
-  set_command_action(command, [output_directory] {
-    create_cluster_keys(*output_directory);
+  const auto scope_patterns = std::make_shared<std::vector<std::string>>();
+  command.add_option("--scope", *scope_patterns, "Limit the key to these dataset and stream names; repeatable")
+      ->take_all()
+      ->allow_extra_args(false)
+      ->type_name("GLOB");
+  set_command_action(command, [output_directory, scope_patterns] {
+    create_cluster_keys(*output_directory, *scope_patterns);
     for (const char* name : {"sender.key", "receiver.key"}) print_output((*output_directory / name).string() + "\n");
     return kExitSuccess;
   });

@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/string/erase.hpp>
 #include <iterator>
+#include <map>
 #include <sstream>
 
 #include "crypto/random.h"
@@ -22,13 +23,23 @@ using KeyValue = std::array<uint8_t, 32>;
 struct KeyKind {
   std::string_view role;
   std::string_view label;
+  std::string_view scoped_label;
 };
 
-constexpr KeyKind kSenderKind{"sender", "treecast-sender-key-v1"};
-constexpr KeyKind kReceiverKind{"receiver", "treecast-receiver-key-v1"};
+struct KeyLine {
+  KeyValue first{};
+  KeyValue second{};
+  KeyScope scope;
+};
 
-std::string format_key(const KeyKind& kind, const KeyValue& first, const KeyValue& second) {
-  return fmt::format("{} {:02x} {:02x}\n", kind.label, fmt::join(first, ""), fmt::join(second, ""));
+constexpr KeyKind kSenderKind{"sender", "treecast-sender-key-v1", "treecast-scoped-sender-key-v1"};
+constexpr KeyKind kReceiverKind{"receiver", "treecast-receiver-key-v1", "treecast-scoped-receiver-key-v1"};
+
+std::string format_key(const KeyKind& kind, const KeyLine& key) {
+  std::string line = fmt::format("{} {:02x} {:02x}", key.scope.is_limited() ? kind.scoped_label : kind.label,
+                                 fmt::join(key.first, ""), fmt::join(key.second, ""));
+  for (const std::string& pattern : key.scope.patterns) line += " " + pattern;
+  return line + "\n";
 }
 
 bool parse_value(const std::string& text, KeyValue& value) {
@@ -36,28 +47,42 @@ bool parse_value(const std::string& text, KeyValue& value) {
   return OPENSSL_hexstr2buf_ex(value.data(), value.size(), &size, text.c_str(), '\0') == 1 && size == value.size();
 }
 
+KeyLine parse_line(const std::vector<std::string>& fields, const KeyKind& kind, const KeyKind& other_kind) {
+  if (fields[0] == other_kind.label || fields[0] == other_kind.scoped_label) {
+    throw UsageError(fmt::format("found a {0} key, but a {1} needs the file {1}.key", other_kind.role, kind.role));
+  }
+  const bool is_scoped = fields[0] == kind.scoped_label;
+  const bool has_valid_fields = is_scoped ? fields.size() > 3 : fields.size() == 3 && fields[0] == kind.label;
+  KeyLine key;
+  if (!has_valid_fields || !parse_value(fields[1], key.first) || !parse_value(fields[2], key.second)) {
+    throw UsageError(fmt::format(
+        "expected '{}' and two values of 64 hexadecimal digits, or '{}', two such values and at least one pattern",
+        kind.label, kind.scoped_label));
+  }
+  key.scope = parse_key_scope({fields.begin() + 3, fields.end()});
+  return key;
+}
+
 template <typename Key>
 std::vector<Key> parse_keys(std::string_view text, const KeyKind& kind, const KeyKind& other_kind) {
   if (text.size() > kMaxKeyFileSize) throw UsageError(fmt::format("larger than {} KiB", kMaxKeyFileSize / kKiB));
   std::vector<Key> keys;
+  std::map<KeyValue, KeyScope> scopes;
   std::istringstream lines(boost::erase_all_copy(std::string(text), kUtf8ByteOrderMark));
   std::string line;
   for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
     std::istringstream line_stream(line);
     const std::vector<std::string> fields(std::istream_iterator<std::string>(line_stream), {});
     if (fields.empty() || fields[0].starts_with('#')) continue;
-    if (fields[0] == other_kind.label) {
-      throw UsageError(fmt::format("line {0}: found a {1} key, but a {2} needs the file {2}.key", line_number,
-                                   other_kind.role, kind.role));
+    try {
+      KeyLine key = parse_line(fields, kind, other_kind);
+      // The wider scope would silently win.
+      if (scopes.try_emplace(key.second, key.scope).first->second != key.scope)
+        throw UsageError("an earlier line has the same key with another scope");
+      keys.push_back({key.first, key.second, std::move(key.scope)});
+    } catch (const UsageError& error) {
+      throw UsageError(fmt::format("line {}: {}", line_number, error.what()));
     }
-    KeyValue first{};
-    KeyValue second{};
-    if (fields.size() != 3 || fields[0] != kind.label || !parse_value(fields[1], first) ||
-        !parse_value(fields[2], second)) {
-      throw UsageError(
-          fmt::format("line {}: expected '{}' and two values of 64 hexadecimal digits", line_number, kind.label));
-    }
-    keys.push_back({first, second});
   }
   if (keys.size() > kMaxKeyCount) throw UsageError(fmt::format("{} keys; the limit is {}", keys.size(), kMaxKeyCount));
   if (keys.empty()) throw UsageError(fmt::format("no {} key found; 'treecast keygen' creates one", kind.role));
@@ -66,18 +91,20 @@ std::vector<Key> parse_keys(std::string_view text, const KeyKind& kind, const Ke
 
 }  // namespace
 
-SenderKey generate_sender_key() { return generate_random<SenderKey>(); }
+SenderKey generate_sender_key(KeyScope scope) {
+  return {generate_random<ClusterKey>(), generate_random<SigningSeed>(), std::move(scope)};
+}
 
 ReceiverKey derive_receiver_key(const SenderKey& key) {
-  return {key.cluster_key, Signer(key.signing_seed).get_public_key()};
+  return {key.cluster_key, Signer(key.signing_seed).get_public_key(), key.scope};
 }
 
 std::string format_sender_key(const SenderKey& key) {
-  return format_key(kSenderKind, key.cluster_key, key.signing_seed);
+  return format_key(kSenderKind, {key.cluster_key, key.signing_seed, key.scope});
 }
 
 std::string format_receiver_key(const ReceiverKey& key) {
-  return format_key(kReceiverKind, key.cluster_key, key.public_key);
+  return format_key(kReceiverKind, {key.cluster_key, key.public_key, key.scope});
 }
 
 std::vector<SenderKey> parse_sender_keys(std::string_view text) {
@@ -89,7 +116,9 @@ std::vector<ReceiverKey> parse_receiver_keys(std::string_view text) {
 }
 
 std::vector<ReceiverKey> parse_keys_of_either_kind(std::string_view text) {
-  if (text.find(kSenderKind.label) == std::string_view::npos) return parse_receiver_keys(text);
+  if (text.find(kSenderKind.label) == std::string_view::npos &&
+      text.find(kSenderKind.scoped_label) == std::string_view::npos)
+    return parse_receiver_keys(text);
   std::vector<ReceiverKey> keys;
   for (const SenderKey& key : parse_sender_keys(text)) keys.push_back(derive_receiver_key(key));
   return keys;

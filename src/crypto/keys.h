@@ -4,8 +4,11 @@
 //
 //   treecast-sender-key-v1 <cluster key> <Ed25519 seed>
 //   treecast-receiver-key-v1 <cluster key> <Ed25519 public key>
+//   treecast-scoped-sender-key-v1 <cluster key> <Ed25519 seed> <pattern>...
+//   treecast-scoped-receiver-key-v1 <cluster key> <Ed25519 public key> <pattern>...
 //
-// Both values are 64 hexadecimal digits. Empty lines and lines that start with '#' are ignored.
+// Both values are 64 hexadecimal digits. Empty lines and lines that start with '#' are ignored. A scoped key has its
+// own label, so that a line that has lost its patterns is an error.
 
 #include <string>
 
@@ -20,6 +23,7 @@ using ClusterKey = std::array<uint8_t, 32>;
 struct ReceiverKey {
   ClusterKey cluster_key{};
   PublicKey public_key{};
+  KeyScope scope;
 
   bool operator==(const ReceiverKey&) const = default;
 };
@@ -27,11 +31,12 @@ struct ReceiverKey {
 struct SenderKey {
   ClusterKey cluster_key{};
   SigningSeed signing_seed{};
+  KeyScope scope;  ///< Receivers enforce that of their own key files.
 
   bool operator==(const SenderKey&) const = default;
 };
 
-SenderKey generate_sender_key();
+SenderKey generate_sender_key(KeyScope scope = {});
 ReceiverKey derive_receiver_key(const SenderKey& key);
 
 /// Returns one line, with its line feed.

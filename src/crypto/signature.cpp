@@ -40,19 +40,50 @@ Verifier::Verifier(const std::vector<PublicKey>& public_keys) {
   replace_keys(public_keys);
 }
 
-void Verifier::replace_keys(const std::vector<PublicKey>& public_keys) {
-  const std::lock_guard lock(shared_->mutex);
-  shared_->keys = public_keys;
+Verifier Verifier::create_scoped(std::vector<ScopedKey> keys) {
+  Verifier verifier(std::vector<PublicKey>{});
+  verifier.replace_scoped_keys(std::move(keys));
+  return verifier;
 }
 
-std::vector<PublicKey> Verifier::copy_keys() const {
+void Verifier::replace_keys(const std::vector<PublicKey>& public_keys) {
+  std::vector<ScopedKey> keys;
+  keys.reserve(public_keys.size());
+  for (const PublicKey& public_key : public_keys) keys.push_back({public_key});
+  replace_scoped_keys(std::move(keys));
+}
+
+void Verifier::replace_scoped_keys(std::vector<ScopedKey> keys) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->keys = std::move(keys);
+}
+
+std::vector<ScopedKey> Verifier::list_keys() const {
   const std::lock_guard lock(shared_->mutex);
   return shared_->keys;
 }
 
+std::vector<PublicKey> Verifier::select_keys(const auto& predicate) const {
+  const std::lock_guard lock(shared_->mutex);
+  std::vector<PublicKey> public_keys;
+  for (const ScopedKey& key : shared_->keys) {
+    if (predicate(key.scope)) public_keys.push_back(key.public_key);
+  }
+  return public_keys;
+}
+
+std::vector<PublicKey> Verifier::list_excluded_keys(const std::string& name) const {
+  return select_keys([&](const KeyScope& scope) { return !scope.contains(name); });
+}
+
+bool Verifier::accepts_scope(const KeyScope& scope) const {
+  return name_ ? scope.contains(*name_) : ignores_scopes_ || !scope.is_limited();
+}
+
 bool Verifier::verify(std::string_view context, ByteView message, const Signature& signature) const {
   const Bytes bytes = build_signed_bytes(context, message);
-  return std::ranges::any_of(copy_keys(), [&](const PublicKey& key) {
+  const std::vector<PublicKey> keys = select_keys([this](const KeyScope& scope) { return accepts_scope(scope); });
+  return std::ranges::any_of(keys, [&](const PublicKey& key) {
     return crypto_sign_verify_detached(signature.data(), bytes.data(), bytes.size(), key.data()) == 0;
   });
 }
@@ -67,6 +98,19 @@ bool Verifier::verify_at_offset(uint64_t offset, std::string_view context, ByteV
 Verifier Verifier::with_retired_keys(std::vector<RetiredKey> retired_keys) const {
   Verifier verifier = *this;
   verifier.retired_keys_ = std::move(retired_keys);
+  return verifier;
+}
+
+Verifier Verifier::with_name(std::string name) const {
+  Verifier verifier = *this;
+  verifier.name_ = std::move(name);
+  return verifier;
+}
+
+Verifier Verifier::without_scopes() const {
+  TREECAST_CHECK(!name_);
+  Verifier verifier = *this;
+  verifier.ignores_scopes_ = true;
   return verifier;
 }
 

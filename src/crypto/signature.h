@@ -2,9 +2,11 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string_view>
 
 #include "base/bytes.h"
+#include "crypto/key_scope.h"
 
 namespace treecast {
 
@@ -38,29 +40,47 @@ struct RetiredKey {
   void visit_fields(auto& visit) { visit(public_key, end_offset); }
 };
 
-/// The sender keys that a receiver trusts: several during a key rotation. Copyable and thread-safe.
+struct ScopedKey {
+  PublicKey public_key{};
+  KeyScope scope;
+};
+
+/// The sender keys that a receiver trusts: several during a key rotation, or with scopes. It accepts a key with a
+/// limited scope only after with_name() or without_scopes(). Copyable and thread-safe.
 class Verifier {
  public:
   explicit Verifier(const std::vector<PublicKey>& public_keys);
+  static Verifier create_scoped(std::vector<ScopedKey> keys);
 
   [[nodiscard]] bool verify(std::string_view context, ByteView message, const Signature& signature) const;
   /// Also accepts the retired keys that are valid at `offset`.
   [[nodiscard]] bool verify_at_offset(uint64_t offset, std::string_view context, ByteView message,
                                       const Signature& signature) const;
   Verifier with_retired_keys(std::vector<RetiredKey> retired_keys) const;
-  /// Also applies to all copies of this object.
+  /// Returns the verifier for the records of the dataset or stream `name`.
+  Verifier with_name(std::string name) const;
+  /// Returns the verifier for records that change no dataset or stream.
+  Verifier without_scopes() const;
+  /// The trusted keys whose scope excludes `name`.
+  std::vector<PublicKey> list_excluded_keys(const std::string& name) const;
+  std::vector<ScopedKey> list_keys() const;
+  /// These also apply to all copies of this object.
   void replace_keys(const std::vector<PublicKey>& public_keys);
+  void replace_scoped_keys(std::vector<ScopedKey> keys);
 
  private:
   struct SharedKeys {
     std::mutex mutex;
-    std::vector<PublicKey> keys;
+    std::vector<ScopedKey> keys;
   };
 
-  std::vector<PublicKey> copy_keys() const;
+  bool accepts_scope(const KeyScope& scope) const;
+  std::vector<PublicKey> select_keys(const auto& predicate) const;
 
   std::shared_ptr<SharedKeys> shared_ = std::make_shared<SharedKeys>();
   std::vector<RetiredKey> retired_keys_;
+  std::optional<std::string> name_;
+  bool ignores_scopes_ = false;
 };
 
 }  // namespace treecast

@@ -64,8 +64,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, ga
                                    transfer_state, transfer_generation, transfer_partial, fleet_version,
                                    fleet_generation, predecessor_generation, predecessor_partial)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset, base, generation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyInventory, public_key, scope)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberInventory, name, address, site, rack, reachable, error, software_version,
-                                   datasets, streams, retired_datasets, audit)
+                                   datasets, streams, retired_datasets, audit, keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetInventory, duration_s, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoctorFinding, problem, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberDiagnosis, name, address, site, rack, findings, software_version, round_trip_s,

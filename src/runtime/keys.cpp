@@ -24,7 +24,9 @@ void write_key_file(const Path& path, const std::string& text) {
 
 }  // namespace
 
-void create_cluster_keys(const std::filesystem::path& output_directory) {
+void create_cluster_keys(const std::filesystem::path& output_directory,
+                         const std::vector<std::string>& scope_patterns) {
+  const SenderKey key = generate_sender_key(parse_key_scope(scope_patterns));
   FileSystem& file_system = get_posix_file_system();
   const Path sender_path = output_directory / "sender.key";
   const Path receiver_path = output_directory / "receiver.key";
@@ -34,7 +36,6 @@ void create_cluster_keys(const std::filesystem::path& output_directory) {
     }
   }
   create_directories(file_system, output_directory);
-  const SenderKey key = generate_sender_key();
   write_key_file(sender_path, format_sender_key(key));
   write_key_file(receiver_path, format_receiver_key(derive_receiver_key(key)));
   file_system.sync_directory(output_directory);

@@ -89,9 +89,9 @@ bool Announcement::is_valid() const {
 }
 
 std::string_view to_string(EjectionReason reason) {
-  constexpr std::array kNames{"below_rate_floor", "unreachable",  "never_seen",       "storage_error",
-                              "spool_full",       "data_expired", "version_conflict", "wrong_name",
-                              "operator",         "removed",      "wrong_version",    "unknown"};
+  constexpr std::array kNames{"below_rate_floor", "unreachable",      "never_seen", "storage_error", "spool_full",
+                              "data_expired",     "version_conflict", "wrong_name", "operator",      "removed",
+                              "wrong_version",    "out_of_scope",     "unknown"};
   static_assert(kNames.size() == static_cast<size_t>(EjectionReason::kMaxValue) + 1);
   return kNames.at(static_cast<size_t>(reason));
 }

@@ -226,9 +226,12 @@ enum class EjectionReason : uint8_t {
   kOperator,
   kRemoved,       ///< The roster no longer lists the member.
   kWrongVersion,  ///< The member runs a release with another wire version.
+  kOutOfScope,    ///< The member's key file excludes the name from the scope of the sender's key.
   kUnknown,       ///< A reason that only a later release knows.
   kMaxValue = kUnknown
 };
+
+constexpr char kOutOfScopeDetail[] = "its key file excludes this name from the key's scope";
 
 /// The name used in reports, such as "below_rate_floor".
 std::string_view to_string(EjectionReason reason);

@@ -4,6 +4,7 @@
 // them, so that a fleet of mixed releases can be diagnosed. Fields may be appended, but never changed or retired.
 
 #include "base/tagged_codec.h"
+#include "crypto/signature.h"
 
 namespace treecast {
 
@@ -47,6 +48,14 @@ struct InventoryAudit {
   void visit_fields(auto& visit) { visit(state, finished_at_s, due_at_s, damage_count); }
 };
 
+/// A sender key that the member accepts.
+struct InventoryKey {
+  PublicKey public_key{};
+  std::vector<std::string> scope_patterns;  ///< See KeyScope.
+
+  void visit_fields(auto& visit) { visit(public_key, scope_patterns); }
+};
+
 /// What a member held at one moment after the first request of a query.
 struct Inventory {
   std::string member_name;
@@ -56,9 +65,10 @@ struct Inventory {
   std::vector<InventoryEntry> retired_datasets;
   bool is_host_name = false;  ///< `member_name` was not configured; see ReceiverName.
   std::optional<InventoryAudit> audit;
+  std::vector<InventoryKey> keys;
 
   void visit_fields(auto& visit) {
-    visit(member_name, error, datasets, streams, retired_datasets, is_host_name, audit);
+    visit(member_name, error, datasets, streams, retired_datasets, is_host_name, audit, keys);
   }
 };
 

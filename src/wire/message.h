@@ -36,14 +36,15 @@ struct Offer {
   void visit_fields(auto& visit) { visit(announcement, recipient, recipient_name, is_unreported, sender_tick); }
 };
 
-/// Answers an offer for another name, or one that a later generation has fenced.
+/// Answers an offer for another name, one that a later generation has fenced, or one outside its key's scope.
 struct Refusal {
   uint64_t offered_generation = 0;
   std::optional<Signed<Announcement>> held;  ///< The announcement that fences the offered one.
   std::string actual_name;
   bool is_revoked = false;  ///< The record has a revocation of the offered label.
+  bool is_out_of_scope = false;
 
-  void visit_fields(auto& visit) { visit(offered_generation, held, actual_name, is_revoked); }
+  void visit_fields(auto& visit) { visit(offered_generation, held, actual_name, is_revoked, is_out_of_scope); }
 };
 
 /// What a binding carries. A member has one binding for its reports, in the tree of stripe 0, and one per stripe for
@@ -244,7 +245,7 @@ using MessageBody =
                  ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
                  StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply, BlockQuery, BlockReply,
                  MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal, HoldingsQuery, Holdings,
-                 LeaderQuery, LeaderReply>;
+                 LeaderQuery, LeaderReply, ScopeQuery, ScopeReply>;
 
 struct Message {
   MessageBody body;

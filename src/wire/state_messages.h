@@ -97,6 +97,23 @@ struct ClockReply {
   void visit_fields(auto& visit) { visit(Fixed{token}, wall_time_us); }
 };
 
+/// Sender to a member. Asks whether its key file excludes `name` from the scope of `signing_key`.
+struct ScopeQuery {
+  uint64_t token = 0;
+  std::string name;
+  PublicKey signing_key{};
+  uint8_t dscp = 0;  ///< For the reply.
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, name, signing_key, dscp); }
+};
+
+struct ScopeReply {
+  uint64_t token = 0;
+  bool is_out_of_scope = false;
+
+  void visit_fields(auto& visit) { visit(Fixed{token}, is_out_of_scope); }
+};
+
 /// Sender to a member whose vote no report carries.
 struct VoteRequest {
   uint64_t token = 0;
@@ -104,15 +121,16 @@ struct VoteRequest {
   std::string name;
   std::string label;  ///< May be empty.
   NameHash recipient_name;
-  uint8_t dscp = 0;  ///< For the reply.
+  uint8_t dscp = 0;         ///< For the reply.
+  PublicKey signing_key{};  ///< A member does not vote on a name outside this key's scope.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, kind, name, label, recipient_name, dscp); }
+  void visit_fields(auto& visit) { visit(Fixed{token}, kind, name, label, recipient_name, dscp, signing_key); }
 };
 
 struct VoteReply {
   uint64_t token = 0;
-  std::optional<Vote> vote;    ///< Without members. Unset if the member has another name.
-  std::optional<Fault> fault;  ///< The member has another name, or cannot apply or store its record.
+  std::optional<Vote> vote;    ///< Without members. Unset if the member has another name, or refuses the key.
+  std::optional<Fault> fault;  ///< Why `vote` is unset, or why the member cannot apply or store its record.
   bool is_current = false;     ///< The label is that of the member's current version.
   bool has_dataset = false;
   /// For a request without a label: the member's latest announcement, if its record lacks it.

@@ -51,10 +51,13 @@ void Announcer::restart() {
 }
 
 void Announcer::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
-  if (refusal.offered_generation != context_.sender.generation || refusal.actual_name == context_.get_name(origin)) {
-    return;
-  }
-  wrong_names_[origin] = {refusal.actual_name, now + 2s};
+  if (refusal.offered_generation != context_.sender.generation) return;
+  if (!refusal.is_out_of_scope && refusal.actual_name == context_.get_name(origin)) return;
+  const std::string detail = fmt::format("the address answers as \"{}\"", refusal.actual_name);
+  const Fault fault = refusal.is_out_of_scope
+                          ? Fault{origin, EjectionReason::kOutOfScope, kOutOfScopeDetail}
+                          : Fault{origin, EjectionReason::kWrongName, detail.substr(0, kMaxDetailSize)};
+  refusal_faults_[origin] = {fault, now + 2s};
 }
 
 void Announcer::store_notice(const Signed<Notice>& notice) {
@@ -94,11 +97,8 @@ void Announcer::poll(PollTimer& timer) {
 }
 
 void Announcer::collect_faults(Summary& summary, TimePoint now) {
-  std::erase_if(wrong_names_, [&](const auto& entry) { return entry.second.expiry < now; });
-  for (const auto& [member, wrong_name] : wrong_names_) {
-    const std::string detail = fmt::format("the address answers as \"{}\"", wrong_name.actual_name);
-    summary.faults.push_back({member, EjectionReason::kWrongName, detail.substr(0, kMaxDetailSize)});
-  }
+  std::erase_if(refusal_faults_, [&](const auto& entry) { return entry.second.expiry < now; });
+  for (const auto& [member, refusal] : refusal_faults_) summary.faults.push_back(refusal.fault);
 }
 
 void Announcer::offer_to_silent_children(TimePoint now) {

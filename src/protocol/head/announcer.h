@@ -33,7 +33,7 @@ class Announcer {
   void repeat_notice(MemberIndex member, TimePoint now);
   void poll(PollTimer& timer);
 
-  /// Appends a fault for each roster address that recently answered with another name.
+  /// Appends a fault for each roster address that recently answered with another name, or refused the key's scope.
   void collect_faults(Summary& summary, TimePoint now);
 
  private:
@@ -42,8 +42,8 @@ class Announcer {
     TimePoint send_time = kInfinitePast;
     bool is_acknowledged = false;
   };
-  struct WrongName {
-    std::string actual_name;
+  struct RefusalFault {
+    Fault fault;
     TimePoint expiry;
   };
 
@@ -62,7 +62,7 @@ class Announcer {
   TimePoint notice_time_ = kInfinitePast;
   std::map<MemberIndex, StoredNotice> notices_;
   std::map<MemberIndex, TimePoint> object_query_times_;
-  std::map<MemberIndex, WrongName> wrong_names_;
+  std::map<MemberIndex, RefusalFault> refusal_faults_;
 };
 
 }  // namespace treecast

@@ -28,6 +28,11 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
     return context_.environment.transport.send_message({.address = source_address, .channel = {.dscp = query->dscp}},
                                                        {ClockReply{query->token, get_wall_time_us_()}});
   }
+  if (const auto* query = std::get_if<ScopeQuery>(&message.body)) {
+    return context_.environment.transport.send_message(
+        {.address = source_address, .channel = {.dscp = query->dscp}},
+        {ScopeReply{query->token, is_out_of_scope(query->signing_key, query->name)}});
+  }
   if (const auto* offer = std::get_if<StateOffer>(&message.body)) {
     if (is_valid_label(offer->name))
       open_slot(offer->kind, offer->name).get_follower().handle_offer(*offer, source_address, now);
@@ -137,8 +142,24 @@ bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     return false;
   }
   if (origin == kSenderIndex) name_.record_recipient_name(offer.recipient_name);
-  return is_valid_label(transfer.name) &&
+  return is_valid_label(transfer.name) && !refuse_out_of_scope_offer(offer, source_address) &&
          open_slot(transfer.kind, transfer.name).accept_offer(offer, origin, source_address, now);
+}
+
+// The slot's verifier would reject the offer too, but could not tell the cause from a forgery.
+bool ReceiverNode::refuse_out_of_scope_offer(const Offer& offer, const Address& source_address) {
+  const Announcement& offered = offer.announcement.value;
+  const std::vector<PublicKey> keys = context_.verifier.list_excluded_keys(offered.transfer.name);
+  if (keys.empty() || !offer.announcement.verify(Verifier(keys))) return false;
+  const Refusal refusal{
+      .offered_generation = offered.generation, .actual_name = name_.get_text(), .is_out_of_scope = true};
+  context_.environment.transport.send_message({.address = source_address, .channel = offered.get_channel()},
+                                              {refusal, offered.transfer.id, offer.recipient});
+  return true;
+}
+
+bool ReceiverNode::is_out_of_scope(const PublicKey& key, const std::string& name) const {
+  return std::ranges::count(context_.verifier.list_excluded_keys(name), key) > 0;
 }
 
 void ReceiverNode::answer_retirement_query(const RetirementQuery& query, const Address& source_address) {
@@ -167,6 +188,8 @@ void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address
     return send_reply({.token = request.token, .fault = Fault{0, EjectionReason::kWrongName, detail}});
   }
   name_.record_recipient_name(request.recipient_name);
+  if (is_out_of_scope(request.signing_key, request.name))
+    return send_reply({.token = request.token, .fault = Fault{0, EjectionReason::kOutOfScope, kOutOfScopeDetail}});
   VoteReply reply{request.token, Vote{.is_durable = true}};
   if (TransferSlot* slot = find_slot(request.kind, request.name)) {
     reply.vote = slot->get_follower().get_vote();
@@ -222,7 +245,7 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
 
 void ReceiverNode::resume_recorded_stream(const std::string& name, const std::optional<Signed<Announcement>>& stored,
                                           TimePoint now) {
-  if (stored && !stored->verify(context_.verifier)) return;
+  if (stored && !stored->verify(context_.verifier.with_name(name))) return;
   TransferSlot* slot = stored ? &open_slot(TransferKind::kStream, name) : find_slot(TransferKind::kStream, name);
   if (slot == nullptr || slot->get_latest()) return;
   const std::vector<Signed<Announcement>>& recorded = slot->get_follower().get_state().announcements;

@@ -60,6 +60,9 @@ class ReceiverNode {
   Slot* find_transfer_slot(TransferId id);
   /// See TransferSlot::accept_offer().
   bool accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now);
+  /// Returns true, and tells the origin, if `offer` is signed by a key whose scope excludes its name.
+  bool refuse_out_of_scope_offer(const Offer& offer, const Address& source_address);
+  bool is_out_of_scope(const PublicKey& key, const std::string& name) const;
   void answer_retirement_query(const RetirementQuery& query, const Address& source_address);
   void answer_vote_request(const VoteRequest& request, const Address& source_address);
   void answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,

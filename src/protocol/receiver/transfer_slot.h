@@ -15,7 +15,11 @@ namespace treecast {
 class TransferSlot {
  public:
   TransferSlot(const ReceiverContext& context, DesiredState state)
-      : context_(context), follower_(context, std::move(state)) {}
+      : verifier_(context.verifier.with_name(state.name)),
+        context_(replace_verifier(context, verifier_)),
+        follower_(context_, std::move(state)) {}
+  TransferSlot(const TransferSlot&) = delete;
+  TransferSlot& operator=(const TransferSlot&) = delete;
 
   void resume_stored_transfer(const StoredTransfer& stored, TimePoint now);
   /// Call at start-up, after any resume_stored_transfer().
@@ -50,6 +54,9 @@ class TransferSlot {
     bool poll(const Announcement& announcement, const HeldTransfer* transfer, PollTimer& timer);
   };
 
+  static ReceiverContext replace_verifier(const ReceiverContext& context, const Verifier& verifier) {
+    return {{context.environment, context.name, verifier, context.store}, context.replicas};
+  }
   void adopt_announcement(const Signed<Announcement>& announcement, TimePoint now);
   /// True if the member has lost its stored transfer, and `announcement` may be older than that transfer's.
   bool may_precede_lost_transfer(const Announcement& announcement) const;
@@ -79,7 +86,8 @@ class TransferSlot {
   bool is_stored(TransferId id) const;
   void select_standbys(const Announcements& targets, uint64_t undone_generation, bool has_sender, TimePoint now);
 
-  const ReceiverContext& context_;
+  const Verifier verifier_;  ///< Accepts the keys whose scope has the slot's name.
+  const ReceiverContext context_;
   StateFollower follower_;
   Vote vote_ = follower_.get_vote();
   std::optional<Signed<Announcement>> latest_;

@@ -103,8 +103,9 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
   for (const auto& [member, reported] : faults_) {
     const MemberRecord& record = members_[member];
     const EjectionReason reason = reported.fault.reason;
-    // Another node observed the wrong name, perhaps in a replayed refusal; the member's own reports refute it.
-    if (reason == EjectionReason::kWrongName && timers_[member].silence < kFaultLifetime) continue;
+    // Another node observed the refusal, which may be a replay; the member's own reports refute it.
+    const bool is_refusal = reason == EjectionReason::kWrongName || reason == EjectionReason::kOutOfScope;
+    if (is_refusal && timers_[member].silence < kFaultLifetime) continue;
     if (reason == EjectionReason::kDataExpired && now < earliest_expiry_time_) continue;
     // A slow member's data expires sooner or later, and its slowness remains the reason to report.
     const bool has_expired = reason == EjectionReason::kDataExpired && record.is_ejected() &&

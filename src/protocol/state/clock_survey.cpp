@@ -1,7 +1,7 @@
 #include "protocol/state/clock_survey.h"
 
 #include "protocol/generation.h"
-#include "protocol/state/voter_list.h"
+#include "protocol/state/member_sample.h"
 
 namespace treecast {
 namespace {
@@ -16,12 +16,9 @@ constexpr uint64_t kToleranceUs = 100'000;
 ClockSurvey::ClockSurvey(Environment& environment, const Roster& roster, uint8_t dscp, TimePoint start_time,
                          uint64_t wall_time_us, const std::function<bool(const Address&)>& is_local_address)
     : environment_(environment), dscp_(dscp), start_time_(start_time), wall_time_us_(wall_time_us) {
-  const size_t sample_size = std::min(kMaxSampleSize, roster.members.size());
-  for (size_t index = 0; index < sample_size; ++index) {
-    const Member& member = roster.members[index * roster.members.size() / sample_size];
-    if (!member.has_address()) continue;
-    if (is_local_address(member.address)) local_indexes_.insert(sample_.size());
-    sample_.push_back(member.address);
+  for (const Member* member : select_even_sample(roster)) {
+    if (is_local_address(member->address)) local_indexes_.insert(sample_.size());
+    sample_.push_back(member->address);
   }
 }
 

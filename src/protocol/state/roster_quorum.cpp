@@ -259,10 +259,13 @@ std::optional<Roster> RosterQuorum::find_stream_roster() const {
 
 void RosterQuorum::restart_poller(const RangeSet& added_voters) {
   polled_voters_.insert_all(added_voters);
-  poller_.emplace(
-      environment_, voters_, polled_voters_,
-      VoteRequest{.kind = get_state().kind, .name = get_state().name, .label = label_, .dscp = record_.get_dscp()},
-      polled_voters_.empty() ? NeighbourBudget() : find_neighbour_budget_({voters_.get_voters()}));
+  poller_.emplace(environment_, voters_, polled_voters_,
+                  VoteRequest{.kind = get_state().kind,
+                              .name = get_state().name,
+                              .label = label_,
+                              .dscp = record_.get_dscp(),
+                              .signing_key = signer_.get_public_key()},
+                  polled_voters_.empty() ? NeighbourBudget() : find_neighbour_budget_({voters_.get_voters()}));
 }
 
 void RosterQuorum::count_votes(TimePoint now) {

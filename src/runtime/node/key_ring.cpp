@@ -14,12 +14,19 @@ std::vector<Field> extract_fields(const std::vector<ReceiverKey>& keys, Field Re
   return values;
 }
 
+Verifier create_verifier(const std::vector<ReceiverKey>& keys) {
+  std::vector<ScopedKey> scoped_keys;
+  scoped_keys.reserve(keys.size());
+  for (const ReceiverKey& key : keys) scoped_keys.push_back({key.public_key, key.scope});
+  return Verifier::create_scoped(std::move(scoped_keys));
+}
+
 }  // namespace
 
 KeyRing::KeyRing(const std::vector<ReceiverKey>& keys)
     : cluster_keys_(extract_fields(keys, &ReceiverKey::cluster_key)),
       public_keys_(extract_fields(keys, &ReceiverKey::public_key)),
-      verifier_(public_keys_),
+      verifier_(create_verifier(keys)),
       opener_(cluster_keys_) {
   for (const ReceiverKey& key : keys) sealers_.emplace_back(key.cluster_key);
 }
@@ -31,7 +38,7 @@ void KeyRing::replace_keys(const std::vector<ReceiverKey>& keys) {
         std::ranges::find(next.public_keys_, public_keys_[assignment.key_index]) - next.public_keys_.begin();
     if (key_index < keys.size()) next.assignments_.push_back({assignment.transfer, key_index});
   }
-  verifier_.replace_keys(next.public_keys_);
+  verifier_.replace_scoped_keys(next.verifier_.list_keys());
   next.verifier_ = verifier_;
   *this = std::move(next);
 }

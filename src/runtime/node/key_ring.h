@@ -39,7 +39,7 @@ class KeyRing {
   const ClusterKey& select_cluster_key(TransferId transfer_id, const Address& peer) const {
     return cluster_keys_[select_key_index(transfer_id, peer)];
   }
-  /// Accepts the sender of each key.
+  /// Accepts the sender of each key, within its scope.
   const Verifier& get_verifier() const { return verifier_; }
 
  private:

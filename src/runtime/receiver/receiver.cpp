@@ -202,7 +202,12 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   void collect_inventory(const std::string& name, const InventoryResponder::Callback& callback) {
-    inventory_collector_.collect_inventory(get_transfer_statuses(TimePoint::clock::now()), name, callback);
+    const auto add_keys = [this, callback](Inventory inventory) {
+      for (const ScopedKey& key : runtime_.get_key_ring().get_verifier().list_keys())
+        inventory.keys.push_back({key.public_key, key.scope.patterns});
+      callback(inventory);
+    };
+    inventory_collector_.collect_inventory(get_transfer_statuses(TimePoint::clock::now()), name, add_keys);
   }
 
   TimePoint poll(TimePoint now) {
@@ -291,7 +296,7 @@ class Receiver::Implementation final : private PacketSink {
     return {options_.name,
             get_software_version(),
             runtime_.get_receive_buffer_size(),
-            runtime_.get_key_ring().get_verifier(),
+            runtime_.get_key_ring().get_verifier().without_scopes(),
             may_join_group,
             std::bind_front(&Implementation::start_disk_measurement, this),
             is_named_after_host_};

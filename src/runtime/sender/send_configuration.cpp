@@ -182,8 +182,9 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   const auto start_wall_time = std::chrono::system_clock::now();
   require_range("--stripes", options.stripe_count, 1, kMaxStripeCount);
   const std::vector<SenderKey> keys = parse_key_file(options.key_file, parse_sender_keys);
-  std::vector<PublicKey> earlier_keys;
-  for (const SenderKey& key : std::span(keys).subspan(1)) earlier_keys.push_back(derive_receiver_key(key).public_key);
+  std::vector<ScopedKey> earlier_keys;
+  for (const SenderKey& key : std::span(keys).subspan(1))
+    earlier_keys.push_back({derive_receiver_key(key).public_key, key.scope});
   Roster roster = read_roster_file(options);
   const std::optional<Route> route = find_roster_route(roster);
   if (!route) throw Error("this host has no route to any address in the roster");
@@ -194,7 +195,7 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
       .start_time = start_time,
       .start_wall_time = start_wall_time,
       .key = keys.front(),
-      .earlier_keys = earlier_keys,
+      .scoped_earlier_keys = earlier_keys,
       // The type is named, because GCC 12 destroys a nested braced aggregate twice if a later initializer throws.
       .endpoint = EndpointOptions{listen_address, options.interface_name,
                                   resolve_address_option("--fanout", options.fanout_address)},

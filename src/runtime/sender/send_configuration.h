@@ -14,8 +14,9 @@ struct SendConfiguration {
   std::chrono::system_clock::time_point start_wall_time;
   bool is_input_reopened = false;  ///< See SendInput::needs_reopening().
   SenderKey key;
-  std::vector<PublicKey> earlier_keys;             ///< Those of the key file's other lines.
-  std::shared_ptr<const Topology> topology;        ///< Of the selected members.
+  std::vector<ScopedKey> scoped_earlier_keys;  ///< Those of the key file's other lines.
+  std::vector<PublicKey> earlier_keys;         ///< Of those, the valid ones for the run's name. See apply_key_scopes().
+  std::shared_ptr<const Topology> topology;    ///< Of the selected members.
   std::shared_ptr<const Topology> whole_topology;  ///< The same without --only.
   EndpointOptions endpoint;
   std::optional<Address> metrics_address;

@@ -12,6 +12,7 @@
 #include "runtime/scratch_directory.h"
 #include "runtime/sender/dataset_input.h"
 #include "runtime/sender/input_watchdog.h"
+#include "runtime/sender/scope_check.h"
 #include "runtime/sender/send_archive.h"
 #include "runtime/sender/state_snapshot.h"
 
@@ -74,6 +75,7 @@ class PreviewRun final : private PacketSink {
                                              find_neighbour_budget}) {}
 
   SendPreview preview_input(const DatasetInput& input, const StopEvent& stop_event) {
+    check_scope_at_members(exchange_, configuration_, input.name);
     const TransferRequest request{runtime_.get_workers().get_executors(), signer_, generate_random<TransferId>()};
     const std::optional<ImportedLog> imported_log = import_label_log(input, history_, archive_.get_store(), request);
     const bool has_answer = survey_members();
@@ -107,6 +109,7 @@ class PreviewRun final : private PacketSink {
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
     quorum_.handle_message(message, source_address, now);
     history_.handle_message(message, now);
+    exchange_.handle_message(message, now);
   }
 
   /// Returns false if nobody answers within kSurveyTimeout. Otherwise waits for as many answers as a send does.
@@ -171,7 +174,8 @@ class PreviewRun final : private PacketSink {
 
 SendPreview preview_push(const SenderOptions& options, const DatasetInput& input, const StopEvent& stop_event) try {
   const ScratchDirectory directory(std::filesystem::temp_directory_path() / "treecast-dry-run");
-  const SendConfiguration configuration = resolve_send_configuration(options);
+  SendConfiguration configuration = resolve_send_configuration(options);
+  apply_key_scopes(configuration, input.name);
   const InputWatchdog watchdog(stop_event, kInfiniteFuture, [&] {
     if (options.on_blocked_input) options.on_blocked_input({.error = "interrupted while the source does not answer"});
   });

@@ -13,6 +13,7 @@
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/network_options.h"
 #include "runtime/sender/retirement_renewal.h"
+#include "runtime/sender/scope_check.h"
 #include "runtime/sender/stored_roster.h"
 #include "runtime/system_errors.h"
 #include "storage/fs/file_operations.h"
@@ -150,6 +151,7 @@ uint64_t SendRun::find_generation_floor() {
 
 std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input, const SenderOptions& options,
                                                  const StopEvent& stop_event) {
+  check_scope_at_members(exchange_, configuration_, quorum_.get_state().name);
   RetirementRenewal(exchange_, quorum_runner_, configuration_, signer_).renew_all(archive_.get_directory());
   const auto watch_scan = [&](const std::string& version) -> std::unique_ptr<InputWatchdog> {
     if (!options.on_blocked_input) return nullptr;

@@ -6,6 +6,7 @@
 
 #include "runtime/log.h"
 #include "runtime/sender/failed_start.h"
+#include "runtime/sender/scope_check.h"
 #include "runtime/sender/send_preview.h"
 #include "runtime/sender/send_run.h"
 #include "runtime/system_errors.h"
@@ -28,6 +29,7 @@ struct Sender::Implementation {
       record_first_attempt(options, description, start_time);
       throw;
     }
+    apply_key_scopes(configuration, description.name);
     record_first_attempt(options, description, configuration.start_wall_time);
     try {
       return run_input(description, configuration, start_time, open_input);

@@ -37,7 +37,8 @@ std::vector<StoredTransfer> DiskReplicaStore::load_transfers() {
   std::vector<StoredTransfer> transfers = records_.load_all();
   // Re-verifying a transfer whose key was retired would mistake its signatures for damage.
   std::erase_if(transfers, [&](const StoredTransfer& transfer) {
-    return !transfer.announcement.verify(verifier_) || transfer.announcement.value.transfer.is_retirement();
+    const TransferIdentity& identity = transfer.announcement.value.transfer;
+    return !transfer.announcement.verify(verifier_.with_name(identity.name)) || identity.is_retirement();
   });
   return transfers;
 }
@@ -85,7 +86,8 @@ std::unique_ptr<Replica> DiskReplicaStore::create_replica(const Signed<Announcem
                           transfer.kind == TransferKind::kDataset ? content_executor_ : executors_.hash,
                           std::move(sink),
                           [this, name = transfer.name] { auditor_.request_dataset_audit(name); }};
-  auto replica = std::make_unique<DiskReplica>(std::move(context), announcement, records, verifier_);
+  auto replica =
+      std::make_unique<DiskReplica>(std::move(context), announcement, records, verifier_.with_name(transfer.name));
   std::erase_if(replicas_, [](const std::weak_ptr<DiskReplica>& other) { return other.expired(); });
   replicas_.push_back(replica->get_weak_pointer());
   active_replicas_.push_back(replicas_.back());

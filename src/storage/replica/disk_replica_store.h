@@ -85,8 +85,9 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   VersionAuditor::ReplicaProgress get_replica_progress(const TransferIdentity& transfer) const;
   std::shared_ptr<FrameSink> create_sink(const Announcement& announcement) const;
   Verifier get_frame_verifier(const Announcement& announcement) const {
-    return announcement.log_key ? Verifier({*announcement.log_key})
-                                : verifier_.with_retired_keys(announcement.retired_keys);
+    return announcement.log_key
+               ? Verifier({*announcement.log_key})
+               : verifier_.with_name(announcement.transfer.name).with_retired_keys(announcement.retired_keys);
   }
 
   FileSystem& file_system_;

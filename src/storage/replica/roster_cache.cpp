@@ -17,7 +17,8 @@ Path get_roster_path(const Path& data_directory, const ObjectReference& roster) 
 Bytes RosterCache::Files::read_roster(const Announcement& announcement) const {
   try {
     if (announcement.roster.size > 0) return read_file(file_system, get_path(announcement.roster)).value_or(Bytes());
-    return version1::read_replica_roster(file_system, data_directory, announcement.transfer, verifier);
+    return version1::read_replica_roster(file_system, data_directory, announcement.transfer,
+                                         verifier.with_name(announcement.transfer.name));
   } catch (const Error&) {
     return {};
   }
