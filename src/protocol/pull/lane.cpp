@@ -10,7 +10,10 @@ constexpr Duration kDeliveryTimeout = 1200ms;
 /// A parent that lacks the bytes gets the time to replace such a holder of its own.
 constexpr Duration kStarvationTimeout = 3 * kDeliveryTimeout;
 
-bool has_credit(const Candidate& candidate) { return candidate.requested.count_values() < candidate.credit.get_size(); }
+/// Counts the requests below `end`.
+bool has_credit(const Candidate& candidate, Offset end = kMaxOffset) {
+  return candidate.requested.count_values({0, end}) < candidate.credit.get_size();
+}
 
 }  // namespace
 
@@ -233,7 +236,8 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
     first = find_site_peer(now);
   }
   if (!first) first = parent;
-  if (!first || has_credit(*first)) return first;
+  // Requests that wait, as beyond the end of the log, must not block an earlier range that is missing again.
+  if (!first || has_credit(*first, first->holds(offset, now) ? first->held.end : kMaxOffset)) return first;
   if (!is_overdue) return nullptr;
 
   if (Candidate* const holder = find_holder(offset, first, now, [&](const Candidate& other) {

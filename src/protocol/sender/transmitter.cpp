@@ -1,5 +1,6 @@
 #include "protocol/sender/transmitter.h"
 
+#include <set>
 #include <utility>
 
 #include "protocol/sender/root_limits.h"
@@ -54,10 +55,14 @@ void Transmitter::skip_held_bytes() {
   }
   if (role_.server) {
     for (const auto& [member, child] : role_.server->get_children()) held_ends.push_back(child.received_end);
-    // A root that has the whole log sends no queries.
-    for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
-      const MemberRecord& root = members_[context_.topology->plan.get_children(stripe, kSenderIndex).front()];
-      if (root.published_time) held_ends.push_back(root.confirmed_end);
+    // A root that has the whole log sends no queries. Its publication counts only once the source is read to its end.
+    std::set<MemberIndex> roots;
+    for (const ChildBinding& binding : role_.head.get_bindings()) roots.insert(binding.get_member());
+    for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe)
+      roots.insert(context_.topology->plan.get_children(stripe, kSenderIndex).front());
+    for (const MemberIndex root : roots) {
+      const Offset confirmed_end = members_[root].confirmed_end;
+      if (confirmed_end > 0 && !role_.server->get_children().contains(root)) held_ends.push_back(confirmed_end);
     }
   }
   if (held_ends.empty()) return;
@@ -82,6 +87,7 @@ void Transmitter::poll(const RateGovernor::Decision& decision, uint32_t min_pack
     timer.schedule(timer.now);
     break;
   }
+  count_pulled_bytes();
   is_idle_ = sent_end_ >= get_sendable_end();
   if (!is_paced()) pacer_.record_idle();
   group_.advance_sent_end(sent_end_);
@@ -198,9 +204,20 @@ void Transmitter::update_flow_limit(TimePoint now) {
   if (context_.is_stream() && flow_limit_ <= release_offset) flow_limit_ = release_offset + kMinFlowWindow;
 }
 
+// Bytes are released before it is known whether the members need them, so they count as sent once as many are served.
+void Transmitter::count_pulled_bytes() {
+  const uint64_t served_count = context_.counters.relay_bytes_sent + context_.counters.repair_bytes_sent;
+  const uint64_t pulled_count = std::min(released_byte_count_, served_count);
+  context_.environment.counters.data_bytes_sent += pulled_count - std::exchange(pulled_byte_count_, pulled_count);
+}
+
 void Transmitter::advance(Offset end) {
   const uint64_t size = Range{sent_end_, end}.size();
-  context_.environment.counters.data_bytes_sent += size;
+  if (is_pulled()) {
+    released_byte_count_ += size;
+  } else {
+    context_.environment.counters.data_bytes_sent += size;
+  }
   sent_byte_count_ += size;
   sent_end_ += size;
 }

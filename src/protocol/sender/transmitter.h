@@ -44,6 +44,7 @@ class Transmitter {
   void extend_reuse_map();
   Offset get_sendable_end() const;
   void update_flow_limit(TimePoint now);
+  void count_pulled_bytes();
   void advance(Offset end);
 
   TransferContext& context_;
@@ -65,6 +66,8 @@ class Transmitter {
   uint64_t spool_window_ = kMaxOffset;
   Offset read_ahead_end_ = 0;
   uint64_t sent_byte_count_ = 0;
+  uint64_t released_byte_count_ = 0;  ///< The part of sent_byte_count_ that awaited requests.
+  uint64_t pulled_byte_count_ = 0;
 };
 
 }  // namespace treecast
