@@ -112,7 +112,9 @@ void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint 
   Candidate* parent = nullptr;
   Candidate* fallback = nullptr;
   // Until bytes exist, a silent parent has probably just not started.
-  const bool awaits_start = urgency == Urgency::kIdle && parent_ == nullptr;
+  // A stream may have bytes of which this member does not know, because the sender has stopped since.
+  const bool awaits_start = urgency == Urgency::kIdle && parent_ == nullptr &&
+                            (!context_.is_stream() || now - kRefreshInterval < planned->peer.get_silence_deadline());
   if (!awaits_start) add_candidates(CandidateKind::kPeer);
   state_ = awaits_start ? State::kPending : State::kSearching;
   for (Candidate& candidate : candidates_) {

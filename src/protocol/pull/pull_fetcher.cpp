@@ -38,6 +38,8 @@ PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, Liste
 
 void PullFetcher::handle_message(const Message& message, TimePoint now) {
   if (!puller_) return;
+  if (const auto* query = std::get_if<HoldingsQuery>(&message.body); query && context_.is_stream())
+    peer_received_end_ = std::clamp(query->received_end, peer_received_end_, kMaxOffset);
   if (const auto* holdings = std::get_if<Holdings>(&message.body)) {
     puller_->handle_holdings(*holdings, message.origin, now);
   } else if (std::holds_alternative<Offer>(message.body) || std::holds_alternative<HoldingsQuery>(message.body)) {
@@ -207,7 +209,9 @@ uint32_t PullFetcher::get_group_stripes() const {
 
 Offset PullFetcher::get_known_end(TimePoint now) const {
   // After the verdict the whole log has been sent, wherever it ends.
-  const Offset received_end = replica_.get_received().get_upper_bound();
+  Offset received_end = replica_.get_received().get_upper_bound();
+  // A running sender knows better, because a peer may hold bytes of an abandoned branch.
+  if (now - kRefreshInterval > context_.tick_time) received_end = std::max(received_end, peer_received_end_);
   return std::max(group_.get_sent_end(now), context_.is_active() ? received_end : kMaxOffset);
 }
 

@@ -79,7 +79,8 @@ class PullFetcher final : public FetchEngine {
   bool is_group_oversized_ = false;
   TimePoint slow_end_ = kInfinitePast;  ///< What peers offer is known only as of their latest answers.
   bool is_data_expired_ = false;
-  ConditionTimer backlog_;  ///< Bytes that wait for storage fill half of the window.
+  ConditionTimer backlog_;        ///< Bytes that wait for storage fill half of the window.
+  Offset peer_received_end_ = 0;  ///< The highest HoldingsQuery::received_end of a stream.
   TimePoint sample_time_;
   uint64_t arrived_size_ = 0;  ///< Since sample_time_.
   uint64_t unicast_size_ = 0;  ///< The part of arrived_size_ that was pulled.

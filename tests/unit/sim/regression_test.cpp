@@ -66,7 +66,7 @@ TEST(Regression, MemberRecoversReleasedBytesBeforeTheVerdictAfterATransientlyCor
   world.add_send_filter([&](Transmission& transmission) {
     auto* message = std::get_if<Message>(&transmission.content);
     // As if the sender had deleted the released segment.
-    if (!hides_publication && std::holds_alternative<DataRun>(transmission.content)) return false;
+    if (!hides_publication && message == nullptr) return false;
     auto* report = message && hides_publication ? std::get_if<Report>(&message->body) : nullptr;
     if (!report) return true;
     for (Claim& claim : report->summary.claims) claim.published_digest.reset();
