@@ -45,6 +45,8 @@ Mapping map_memory(size_t size) {
     munmap(begin + size, padding_size - skipped_size);
   }
   madvise(begin, size, padding_size > 0 ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  // One call costs less than a fault for each page. Linux before 5.14 rejects it, and takes the faults.
+  if (padding_size == 0) madvise(begin, size, MADV_POPULATE_WRITE);
   return {begin, Unmapper{size}};
 }
 

@@ -60,6 +60,7 @@ void FanoutClient::join_group(TransferId group, uint16_t port) {
 
 void FanoutClient::leave_group(TransferId group) {
   if (std::erase(hello_.groups, group) > 0) send_hello();
+  if (hello_.groups.empty() && ring_reader_) ring_reader_->release_pages();
 }
 
 TimePoint FanoutClient::poll(TimePoint now) {

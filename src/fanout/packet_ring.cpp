@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "crypto/random.h"
@@ -31,10 +32,13 @@ std::unique_ptr<PacketRing> PacketRing::create_ring(uint64_t capacity) {
 
 std::unique_ptr<PacketRing> PacketRing::open_ring(int descriptor) {
   std::unique_ptr<PacketRing> ring(new PacketRing(descriptor));
+  // An access beyond the end of a truncated file would raise SIGBUS.
+  const int seals = fcntl(descriptor, F_GET_SEALS);
+  if (seals < 0 || (seals & F_SEAL_SHRINK) == 0) throw Error("the shared memory lacks F_SEAL_SHRINK");
   const off_t size = lseek(descriptor, 0, SEEK_END);
   if (size <= static_cast<off_t>(kHeaderSize)) throw Error("the shared memory is too small");
   ring->capacity_ = size - kHeaderSize;
-  ring->map_memory(kHeaderSize, PROT_READ);
+  ring->map_memory(size, PROT_READ);
   return ring;
 }
 
@@ -50,19 +54,34 @@ void PacketRing::map_memory(size_t size, int protection) {
 }
 
 uint64_t PacketRing::append_bytes(ByteView bytes) {
-  TREECAST_CHECK(bytes.size() <= capacity_ && mapped_size_ > kHeaderSize);
+  TREECAST_CHECK(bytes.size() <= capacity_);
   uint64_t position = header_->end_position;
   if (position % capacity_ + bytes.size() > capacity_) position += capacity_ - position % capacity_;
   header_->end_position = position + bytes.size();
-  std::copy_n(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(header_) + kHeaderSize + position % capacity_);
+  std::copy_n(bytes.data(), bytes.size(), get_address(position));
   return position;
 }
 
-// A mapping would save a little time, but count the whole ring in the resident size of every receiver.
-bool PacketRing::read_bytes(uint64_t position, MutableByteView output) const {
-  if (get_age(position) > capacity_) return false;
-  const ssize_t size = pread(get_descriptor(), output.data(), output.size(), kHeaderSize + position % capacity_);
-  return size == std::ssize(output) && get_age(position) <= capacity_;
+// A copy from the mapping costs half as much as pread(), but only once its pages are mapped, and they then count in the
+// resident size. A transfer that is smaller than the ring would gain nothing.
+bool PacketRing::read_bytes(uint64_t position, MutableByteView output) {
+  const uint64_t offset = position % capacity_;
+  if (get_age(position) > capacity_ || output.size() > capacity_ - offset) return false;
+  read_size_ += output.size();
+  if (read_size_ > capacity_) {
+    std::copy_n(get_address(position), output.size(), output.data());
+  } else if (pread(get_descriptor(), output.data(), output.size(), kHeaderSize + offset) != std::ssize(output)) {
+    return false;
+  }
+  return get_age(position) <= capacity_;
+}
+
+void PacketRing::release_pages() {
+  if (std::exchange(read_size_, 0) > capacity_) madvise(header_, mapped_size_, MADV_DONTNEED);
+}
+
+uint8_t* PacketRing::get_address(uint64_t position) const {
+  return reinterpret_cast<uint8_t*>(header_) + kHeaderSize + position % capacity_;
 }
 
 }  // namespace treecast

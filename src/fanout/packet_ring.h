@@ -28,7 +28,9 @@ class PacketRing {
   uint64_t append_bytes(ByteView bytes);
   /// Returns false if the bytes at `position` have been overwritten. A copy may also be torn without that being
   /// noticed, which makes a packet fail its authentication.
-  [[nodiscard]] bool read_bytes(uint64_t position, MutableByteView output) const;
+  [[nodiscard]] bool read_bytes(uint64_t position, MutableByteView output);
+  /// Removes the ring from this process's resident size, until it has read `capacity` further bytes.
+  void release_pages();
   /// True if less than a quarter of the ring has been written since `position`.
   bool is_recent(uint64_t position) const { return get_age(position) < capacity_ / 4; }
 
@@ -44,12 +46,14 @@ class PacketRing {
 
   explicit PacketRing(int descriptor) : descriptor_(descriptor, "cannot create shared memory") {}
   void map_memory(size_t size, int protection);
+  uint8_t* get_address(uint64_t position) const;
   uint64_t get_age(uint64_t position) const { return header_->end_position - position; }
 
   Descriptor descriptor_;
   uint64_t capacity_ = 0;
   Header* header_ = nullptr;  ///< The start of the mapping.
   size_t mapped_size_ = 0;
+  uint64_t read_size_ = 0;  ///< Since release_pages().
 };
 
 }  // namespace treecast

@@ -20,6 +20,10 @@ class RingReader {
   /// Once a batch was overwritten, all but the recent ones are dropped too. An overloaded receiver thus loses one long
   /// range of the log, instead of a part of every frame.
   size_t read_batches(const RingNotice& notice, const DatagramHandler& handler);
+  /// Call when no further batches are expected.
+  void release_pages() {
+    if (ring_) ring_->release_pages();
+  }
   /// Set while `handler` runs.
   std::optional<TimePoint> get_arrival_time() const { return arrival_time_; }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
+#include "base/rate.h"
 #include "base/time.h"
 
 namespace treecast {
@@ -28,6 +30,8 @@ class WakeupCoalescer {
     if (!is_passive) active_time_ = now;
     return now + std::min(delay_, now - active_time_ > kPeriod ? kMaxPassiveDelay : kMaxDelay);
   }
+  /// False if the packets are too sparse to be delayed.
+  bool has_dense_traffic() const { return delay_ > 0s; }
 
  private:
   /// Lets a batch fill at most a third of the socket buffer, the kernel's overhead included.
@@ -42,6 +46,37 @@ class WakeupCoalescer {
   TimePoint active_time_;
   uint64_t period_start_count_ = 0;
   uint64_t turn_start_count_ = 0;
+  Duration delay_{};
+};
+
+/// The same for TCP connections. A turn of the loop finds the CPU's caches cold, and costs as much as 100 kB of data.
+class RecordCoalescer {
+ public:
+  /// Takes the cumulative size of the sent and received records after a loop turn that began at `now`. Returns the
+  /// earliest time for the next turn.
+  TimePoint compute_wake_time(uint64_t transferred_size, bool has_send_backlog, TimePoint now) {
+    if (const Duration elapsed = now - period_start_time_; elapsed >= kPeriod) {
+      const Rate rate =
+          Rate::from_bytes(transferred_size - std::exchange(period_start_size_, transferred_size), elapsed);
+      const uint64_t max_size = rate.get_byte_count(kMaxDelay);
+      delay_ = max_size < kMinBatchSize
+                   ? 0s
+                   : kMaxDelay * int64_t{kMaxBatchSize} / static_cast<int64_t>(std::max(max_size, kMaxBatchSize));
+      period_start_time_ = now;
+    }
+    return has_send_backlog || delay_ == 0s ? kInfinitePast : now + delay_;
+  }
+
+ private:
+  /// With less, few events would share a turn.
+  static constexpr uint64_t kMinBatchSize = 128 * kKiB;
+  /// Less than a connection transfers in one turn, so that the delay shrinks whenever it limits the rate.
+  static constexpr uint64_t kMaxBatchSize = 768 * kKiB;
+  static constexpr Duration kMaxDelay = 4ms;
+  static constexpr Duration kPeriod = 20ms;
+
+  TimePoint period_start_time_;
+  uint64_t period_start_size_ = 0;
   Duration delay_{};
 };
 

@@ -52,7 +52,8 @@ std::pair<std::optional<Record>, bool> RecordStream::take_record() {
 // The start of a record waits in the kernel until the rest has arrived, which takes long on a slow path.
 uint64_t RecordStream::get_received_size() {
   uint64_t size = read_size_;
-  if (const TimePoint now = TimePoint::clock::now(); now - arrival_query_time_ >= kArrivalQueryInterval) {
+  if (const TimePoint now = TimePoint::clock::now();
+      receive_threshold_ > 1 && now - arrival_query_time_ >= kArrivalQueryInterval) {
     arrival_query_time_ = now;
     size += socket_->get_unread_size();
   }
@@ -71,7 +72,7 @@ void RecordStream::detach_io() { io_loop_->unwatch_descriptor(socket_->get_descr
 
 void RecordStream::resume_io() {
   if (is_closed_) return;
-  if (send_state_ == SendState::kIdle) send_records();
+  if (send_state_ == SendState::kIdle && send_records()) wake_user_loop();
   update_interest();
 }
 
@@ -82,14 +83,16 @@ void RecordStream::stop_io() {
 }
 
 void RecordStream::handle_event() {
-  receive_records();
-  if (is_closed_) return;
-  if (send_state_ == SendState::kPending) send_records();
-  update_interest();
+  bool has_news = receive_records();
+  if (!is_closed_) {
+    if (send_state_ == SendState::kPending) has_news |= send_records();
+    update_interest();
+  }
+  if (has_news && io_loop_ != &user_loop_) wake_user_loop();
 }
 
-void RecordStream::receive_records() {
-  if (is_reading_paused()) return;
+bool RecordStream::receive_records() {
+  if (is_reading_paused()) return false;
   std::vector<Record> records;
   std::optional<bool> may_have_more = true;
   for (const uint64_t end_size = read_size_ + kMaxTurnSize; may_have_more == true && read_size_ < end_size;) {
@@ -103,11 +106,11 @@ void RecordStream::receive_records() {
     }
   }
   if (!may_have_more) stop_io();
-  if (!may_have_more || !records.empty()) wake_user_loop();
 
   const size_t missing_size = parser_.get_missing_size();
   const size_t threshold = missing_size > kReadAheadSize ? missing_size : 1;
-  if (std::exchange(receive_threshold_, threshold) != threshold) socket_->set_receive_threshold(threshold);
+  if (receive_threshold_.exchange(threshold) != threshold) socket_->set_receive_threshold(threshold);
+  return !may_have_more || !records.empty();
 }
 
 std::optional<bool> RecordStream::read_socket(std::vector<Record>& records) {
@@ -128,13 +131,14 @@ std::optional<bool> RecordStream::read_socket(std::vector<Record>& records) {
   return *size == missing_size + kReadAheadSize;
 }
 
-void RecordStream::send_records() {
+bool RecordStream::send_records() {
+  bool has_become_writable = false;
   for (size_t turn_size = 0; turn_size < kMaxTurnSize;) {
     if (unsent_batch_.bytes.empty() && !seal_batch()) break;
     const std::optional<size_t> size = socket_->send_bytes(unsent_batch_.bytes);
     if (!size) {
       send_state_ = SendState::kFailed;  // The records that have arrived are still read, and then the stream closes.
-      return;
+      return has_become_writable;
     }
     unsent_batch_.bytes = unsent_batch_.bytes.subspan(*size);
     turn_size += *size;
@@ -142,11 +146,12 @@ void RecordStream::send_records() {
     const size_t previous_limit = queue_limit_;
     if (size_since_adaptation_ >= previous_limit) adapt_queue_limit();
     const size_t previous_size = queued_size_.fetch_sub(*size);
-    if (previous_size >= std::min<size_t>(previous_limit, queue_limit_) && is_writable()) wake_user_loop();
+    has_become_writable |= previous_size >= std::min<size_t>(previous_limit, queue_limit_) && is_writable();
     if (!unsent_batch_.bytes.empty()) break;
     unsent_batch_ = {};
   }
   send_state_ = queued_size_ > 0 ? SendState::kPending : SendState::kIdle;
+  return has_become_writable;
 }
 
 bool RecordStream::seal_batch() {

@@ -25,6 +25,7 @@ class RecordStream : public std::enable_shared_from_this<RecordStream> {
 
   void queue_record(Record record);
   bool is_writable() const { return queued_size_ < queue_limit_; }
+  bool has_unsent_bytes() const { return queued_size_ > 0; }
   /// Also returns whether the queue was full. Reading then pauses until resume_io().
   std::pair<std::optional<Record>, bool> take_record();
   /// Once this is true, take_record() has all records.
@@ -45,10 +46,12 @@ class RecordStream : public std::enable_shared_from_this<RecordStream> {
 
   bool is_reading_paused() const { return received_queue_size_ > kMaxReceivedQueueSize; }
   void handle_event();
-  void receive_records();
+  /// Returns true if a record has arrived or the connection has ended.
+  bool receive_records();
   /// Makes one system call. Returns nullopt if the connection has ended, and otherwise whether more bytes may wait.
   std::optional<bool> read_socket(std::vector<Record>& records);
-  void send_records();
+  /// Returns true if is_writable() has become true.
+  bool send_records();
   /// Returns false if no record is queued.
   bool seal_batch();
   void adapt_queue_limit();
@@ -65,6 +68,7 @@ class RecordStream : public std::enable_shared_from_this<RecordStream> {
   std::atomic<size_t> queue_limit_ = kMinQueueLimit;
   std::atomic<size_t> received_queue_size_ = 0;
   std::atomic<uint64_t> read_size_ = 0;
+  std::atomic<size_t> receive_threshold_ = 1;  ///< Above 1 while the kernel holds back the rest of a record.
   std::atomic<bool> is_closed_ = false;
 
   // Used by the user's loop only.
@@ -78,7 +82,6 @@ class RecordStream : public std::enable_shared_from_this<RecordStream> {
   SendState send_state_ = SendState::kIdle;
   SharedBytes unsent_batch_;
   size_t size_since_adaptation_ = 0;
-  size_t receive_threshold_ = 1;
   std::pair<bool, bool> interest_;  ///< In reading and in writing.
 };
 

@@ -31,10 +31,19 @@ void TcpConnectionPool::close_connections_except(const std::vector<ClusterKey>& 
   loop_.post([] {});  // The loop polls its user after every event.
 }
 
+bool TcpConnectionPool::has_send_backlog() const {
+  return std::ranges::any_of(connections_, [this](const TcpConnection* connection) {
+    if (!connection->stream_ || connection->stream_->is_closed()) return false;
+    return connection->io_loop_ == &loop_ ? connection->stream_->has_unsent_bytes()
+                                          : !connection->stream_->is_writable();
+  });
+}
+
 void TcpConnectionPool::move_connections_if_busy(TimePoint now) {
   if (options_.max_thread_count == 0 || now - period_start_time_ < kRatePeriod) return;
   const double seconds = to_seconds(now - std::exchange(period_start_time_, now));
-  const auto rate = static_cast<uint64_t>(static_cast<double>(std::exchange(period_size_, 0)) / seconds);
+  const uint64_t size = transferred_size_ - std::exchange(period_start_size_, transferred_size_);
+  const auto rate = static_cast<uint64_t>(static_cast<double>(size) / seconds);
   if (rate < options_.max_inline_bytes_per_second) return;
   for (TcpConnection* connection : connections_) {
     if (connection->io_loop_ != &loop_ || connection->stream_->is_closed()) continue;
@@ -116,7 +125,7 @@ void TcpConnection::send_record(Record record) {
     early_size_ += get_sealed_size(record);
     early_records_.push_back(std::move(record));
   } else if (state == ConnectionState::kOpen) {
-    pool_.period_size_ += get_sealed_size(record);
+    pool_.transferred_size_ += get_sealed_size(record);
     stream_->queue_record(std::move(record));
     pool_.unflushed_connections_.insert(this);
   }
@@ -130,7 +139,7 @@ bool TcpConnection::is_writable() const {
 std::optional<Record> TcpConnection::receive_record() {
   if (!stream_) return std::nullopt;
   auto [record, was_full] = stream_->take_record();
-  if (record) pool_.period_size_ += get_sealed_size(*record);
+  if (record) pool_.transferred_size_ += get_sealed_size(*record);
   if (was_full) pool_.unflushed_connections_.insert(this);
   return std::move(record);
 }

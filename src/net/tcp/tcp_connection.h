@@ -28,6 +28,10 @@ class TcpConnectionPool {
   void flush(TimePoint now);
   /// Closes the connections whose cluster key is not among `keys`.
   void close_connections_except(const std::vector<ClusterKey>& keys);
+  /// Of all records that were sent or received.
+  uint64_t get_transferred_size() const { return transferred_size_; }
+  /// True if a connection's throughput depends on how soon the event loop runs again.
+  bool has_send_backlog() const;
 
  private:
   friend class TcpConnection;
@@ -40,7 +44,8 @@ class TcpConnectionPool {
   EventLoop& loop_;
   TcpThreadOptions options_;
   TimePoint period_start_time_;
-  uint64_t period_size_ = 0;  ///< Of the records sent and received since period_start_time_.
+  uint64_t transferred_size_ = 0;
+  uint64_t period_start_size_ = 0;  ///< transferred_size_ at period_start_time_.
   std::deque<IoThread> threads_;
   std::set<TcpConnection*> connections_;
   std::set<TcpConnection*> unflushed_connections_;

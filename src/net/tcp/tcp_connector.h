@@ -36,6 +36,7 @@ class TcpConnector final : public Connector {
   /// If `address` is new, listens there and closes all connections.
   void change_address(const Address& address);
   std::optional<Address> get_listen_address() const;
+  const TcpConnectionPool& get_pool() const { return pool_; }
   /// Says why no connection can be accepted, while that is so.
   const std::optional<std::string>& get_listen_failure() const { return listen_failure_; }
 

@@ -71,16 +71,22 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     datagram_end_ = nullptr;
 
     const TimePoint deadline = std::min({*poll_deadline, flush_deadline, trim_buffer_pool(now)});
-    const ProtocolCounters& counters = environment_.counters;
-    const uint64_t active_size = counters.payload_bytes_received - counters.group_bytes_received +
-                                 counters.relay_bytes_sent + counters.repair_bytes_sent;
-    const bool is_passive =
-        std::exchange(active_size_, active_size) == active_size && counters.group_bytes_received > 0;
-    wait_for_events(coalescer_.compute_wake_time(packet_count_, endpoint_.take_unread_flag(), is_passive, now),
-                    deadline);
+    wait_for_events(compute_wake_time(now), deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }
   loop_.unwatch_descriptor(stop_event.get_descriptor());
+}
+
+TimePoint NodeRuntime::compute_wake_time(TimePoint now) {
+  const ProtocolCounters& counters = environment_.counters;
+  const uint64_t active_size = counters.payload_bytes_received - counters.group_bytes_received +
+                               counters.relay_bytes_sent + counters.repair_bytes_sent;
+  const bool is_passive = std::exchange(active_size_, active_size) == active_size && counters.group_bytes_received > 0;
+  const bool has_unread_packets = endpoint_.take_unread_flag();
+  const TimePoint packet_time = coalescer_.compute_wake_time(packet_count_, has_unread_packets, is_passive, now);
+  if (!tcp_connections_ || has_unread_packets || coalescer_.has_dense_traffic()) return packet_time;
+  const TcpConnectionPool& pool = tcp_connections_->get_pool();
+  return record_coalescer_.compute_wake_time(pool.get_transferred_size(), pool.has_send_backlog(), now);
 }
 
 std::optional<TimePoint> NodeRuntime::poll_protocol(const std::function<std::optional<TimePoint>(TimePoint)>& poll,

@@ -46,6 +46,8 @@ class NodeRuntime {
   std::optional<TimePoint> poll_protocol(const std::function<std::optional<TimePoint>(TimePoint)>& poll, TimePoint now);
   /// Sends what is queued, and returns the time by which it must be called again.
   TimePoint flush_output(TimePoint now);
+  /// Returns the earliest time for the turn after the one that began at `now`.
+  TimePoint compute_wake_time(TimePoint now);
   void wait_for_events(TimePoint earliest_time, TimePoint deadline);
   void handle_datagram(const Address& source_address, MutableByteView datagram);
   void drain_sockets();
@@ -66,6 +68,7 @@ class NodeRuntime {
   std::unique_ptr<DatagramConnections> connections_;  ///< Null unless is_pull_engine_selected().
   std::unique_ptr<TcpConnections> tcp_connections_;   ///< Null unless TREECAST_ENGINE is tcp.
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
+  RecordCoalescer record_coalescer_;
   uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.
   uint64_t active_size_ = 0;                     ///< The data received by unicast or sent, until the previous turn.
   const uint8_t* datagram_end_ = nullptr;        ///< Of the latest datagram.

@@ -20,7 +20,7 @@ void SealedTransport::send_message(const Destination& destination, const Message
 
 void SealedTransport::send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext) {
   datagram_.resize(plaintext.size() + kDatagramOverhead);
-  std::ranges::copy(plaintext, &datagram_[kDatagramHeaderSize]);
+  std::copy_n(plaintext.data(), plaintext.size(), &datagram_[kDatagramHeaderSize]);
   key_ring_.seal_datagram(transfer_id, datagram_, HeaderForm::kLong, destination.address);
   endpoint_.send_message(destination, datagram_);
   ++counters_.packets_sent;

@@ -20,6 +20,7 @@ class TcpConnections {
         }) {}
 
   FallbackConnector& get_connector() { return connector_; }
+  const TcpConnectionPool& get_pool() const { return tcp_.get_pool(); }
   /// Call it after each poll of the protocol, and before that of the datagram connector. Returns the next deadline.
   TimePoint poll(TimePoint now) {
     tcp_.change_address(endpoint_.get_socket().get_local_address());

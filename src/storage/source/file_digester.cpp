@@ -5,10 +5,11 @@
 namespace treecast {
 namespace {
 
-/// Bounds the pieces that all tasks queue.
-constexpr size_t kMaxQueuedPieceCount = 16;
+/// Bounds the pieces that all tasks queue. It exceeds the sender's read-ahead, which arrives in one burst, and the
+/// sender's cache holds as many of the latest pieces anyway.
+constexpr size_t kMaxQueuedPieceCount = 48;
 /// Amortizes a job's wait for the event loop, and still lets the pool read blocks for sending in between.
-constexpr size_t kPiecesPerReadJob = 4;
+constexpr size_t kPiecesPerJob = 4;
 
 }  // namespace
 
@@ -90,13 +91,13 @@ void FileDigester::extend_task(size_t entry_index, const ContentPiece& piece) {
 void FileDigester::start_job(size_t entry_index, Task& task) {
   if (task.is_running || !task.added.contains_value(task.rest.begin) || is_deferred(entry_index)) return;
   std::vector<ContentPiece> pieces;
-  while (task.pieces.contains(task.rest.begin))
+  while (pieces.size() < kPiecesPerJob && task.pieces.contains(task.rest.begin))
     task.rest.begin = pieces.emplace_back(std::move(task.pieces.extract(task.rest.begin).mapped())).content.end;
   Range unread;
   if (pieces.empty()) {
-    unread = {task.rest.begin, std::min({task.added.get_contiguous_end(task.rest.begin),
-                                         task.rest.begin + kPiecesPerReadJob * piece_size_,
-                                         task.pieces.empty() ? kMaxOffset : task.pieces.begin()->first})};
+    unread = {task.rest.begin,
+              std::min({task.added.get_contiguous_end(task.rest.begin), task.rest.begin + kPiecesPerJob * piece_size_,
+                        task.pieces.empty() ? kMaxOffset : task.pieces.begin()->first})};
     task.rest.begin = unread.end;
     task.has_unverified_read |= !task.verifies_reads;
   }

@@ -25,5 +25,25 @@ TEST(WakeupCoalescer, DoesNotDelaySparseTraffic) { EXPECT_EQ(measure_delay(32'00
 
 TEST(WakeupCoalescer, WakesBeforeASmallBufferFills) { EXPECT_LT(measure_delay(200'000, 40, true), 1ms); }
 
+/// Returns the sleep after 100 turns that are 1 ms apart.
+Duration measure_record_delay(uint64_t bytes_per_turn, bool has_send_backlog = false) {
+  RecordCoalescer coalescer;
+  Duration delay{};
+  for (int turn = 1; turn <= 100; ++turn) {
+    const TimePoint now = TimePoint{} + turn * 1ms;
+    delay = std::max(coalescer.compute_wake_time(turn * bytes_per_turn, has_send_backlog, now), now) - now;
+  }
+  return delay;
+}
+
+TEST(RecordCoalescer, DelaysOnlyDenseTraffic) {
+  EXPECT_EQ(measure_record_delay(10'000), 0s);
+  EXPECT_EQ(measure_record_delay(100'000), 4ms);
+}
+
+TEST(RecordCoalescer, ShortensTheDelayAtHighRates) { EXPECT_LT(measure_record_delay(kMiB), 1ms); }
+
+TEST(RecordCoalescer, DoesNotDelayABackloggedConnection) { EXPECT_EQ(measure_record_delay(100'000, true), 0s); }
+
 }  // namespace
 }  // namespace treecast
