@@ -24,6 +24,16 @@ struct DatasetQuery {
   std::optional<std::string> checksum;
 };
 
+/// Selects the first bytes of the stream whose base is the version that a DatasetQuery selects.
+struct StreamQuery {
+  std::string name;
+  /// The bytes below this offset. If unset, those that the sender has accepted when the wait starts, or all bytes of a
+  /// stream that has ended.
+  std::optional<uint64_t> through_offset;
+  /// A StoredStream::transfer_id. A nonzero through_offset needs it if several streams have had this name and base.
+  std::string transfer_id;
+};
+
 enum class WaitOutcome { kPublished, kTimedOut, kFailed, kEjected };
 
 struct WaitResult {
@@ -35,11 +45,18 @@ struct WaitResult {
   std::shared_ptr<void> hold;       ///< Clean-up leaves the version while a copy of this pointer exists.
   /// The close-on-exec descriptors that `hold` owns. A child process that inherits duplicates also holds the version.
   std::vector<int> hold_descriptors;
+  uint64_t stream_offset = 0;  ///< StreamQuery::through_offset, or the offset that the sender has stated.
 };
 
 /// The job gate: blocks until the version is complete and verified. A `timeout` of zero checks once. After a
 /// reboot it may re-hash the version, and then returns later than `timeout`.
 WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
+
+/// Like wait_for_dataset(), and also blocks until the sender has released the selected bytes of the stream, and this
+/// receiver has durably received each of them. Fails at once if it has skipped one, or deleted one unread. Without a
+/// through_offset and a `timeout`, fails once the sender has stated no offset for 60 s.
+WaitResult wait_for_dataset_and_stream(const DatasetQuery& query, const StreamQuery& stream,
+                                       std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
 
 struct DamagedEntry {
   std::string path;  ///< Relative to the version directory; empty for damaged metadata.

@@ -14,6 +14,25 @@ namespace treecast {
 /// Totals since process start, by name.
 using CounterValues = std::map<std::string, uint64_t>;
 
+/// The bytes of a stream that a receiver has skipped or deleted unread lie between these offsets. It never gets them.
+struct StreamGap {
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+};
+
+/// A running receiver's position in a stream, relative to the sender's.
+struct StreamProgress {
+  std::string transfer_id;     ///< In hexadecimal.
+  uint64_t sender_offset = 0;  ///< The end of the sender's input, as far as the receiver has heard.
+  /// The sender has stated sender_offset at most this long ago. Unset until its present run has stated one.
+  std::optional<double> sender_offset_age_s;
+  uint64_t released_offset = 0;  ///< The members that are not ejected have confirmed the bytes below this offset.
+  /// The receiver is known to hold all that the sender had this long ago. Counts from the start of the receiver or of
+  /// the sender's run at most, and is zero once the stream is complete or cancelled.
+  double lag_s = 0;
+  std::optional<StreamGap> gap;
+};
+
 /// A dataset or a stream at a receiver.
 struct TransferStatus {
   std::string kind;  ///< "dataset" or "stream".
@@ -30,11 +49,12 @@ struct TransferStatus {
   uint64_t rate_bps = 0;
   std::string limit_cause;
   bool lagging = false;
-  std::optional<std::string> base;  ///< Of a stream: "DATASET@LABEL".
-  bool cancelled = false;           ///< The state is "failed" because the sender withdrew the transfer.
-  uint64_t generation = 0;          ///< Orders the runs of all senders.
-  bool partial = false;             ///< The run has --only.
-  bool will_retry = false;          ///< A running receiver retries after this failure by itself.
+  std::optional<std::string> base;       ///< Of a stream: "DATASET@LABEL".
+  bool cancelled = false;                ///< The state is "failed" because the sender withdrew the transfer.
+  uint64_t generation = 0;               ///< Orders the runs of all senders.
+  bool partial = false;                  ///< The run has --only.
+  bool will_retry = false;               ///< A running receiver retries after this failure by itself.
+  std::optional<StreamProgress> stream;  ///< Unset for a dataset, and unless the receiver runs.
 };
 
 /// The latest on-complete hook of a dataset, if it did not succeed.

@@ -16,9 +16,12 @@ namespace {
 
 struct WaitArguments {
   DatasetQuery query;
+  std::optional<StreamQuery> stream;
   bool accepts_any_version = false;
   std::optional<Duration> timeout;
   std::vector<std::string> command;
+
+  StreamQuery& get_stream() { return stream ? *stream : stream.emplace(); }
 };
 
 /// The command inherits the hold, which therefore outlasts a killed `wait`.
@@ -54,7 +57,9 @@ int run_wait(const WaitArguments& arguments) {
   if (!arguments.query.version && !arguments.query.checksum && !arguments.accepts_any_version) {
     throw UsageError("--version LABEL, --checksum HEX or --any-version is required");
   }
-  const WaitResult result = wait_for_dataset(arguments.query, arguments.timeout);
+  const WaitResult result = arguments.stream
+                                ? wait_for_dataset_and_stream(arguments.query, *arguments.stream, arguments.timeout)
+                                : wait_for_dataset(arguments.query, arguments.timeout);
   if (result.outcome != WaitOutcome::kPublished) {
     return print_error(result.message, result.outcome == WaitOutcome::kEjected ? kExitEjected : kExitFailure);
   }
@@ -65,6 +70,10 @@ int run_wait(const WaitArguments& arguments) {
   setenv("TREECAST_DATASET", arguments.query.name.c_str(), 1);
   setenv("TREECAST_VERSION", result.version.c_str(), 1);
   setenv("TREECAST_PATH", result.directory.c_str(), 1);
+  if (arguments.stream) {
+    setenv("TREECAST_STREAM", arguments.stream->name.c_str(), 1);
+    setenv("TREECAST_STREAM_OFFSET", std::to_string(result.stream_offset).c_str(), 1);
+  }
   share_hold_with_children(result);
   const int exit_code = run_gated_command(arguments.command);
   release_hold(result);
@@ -79,6 +88,7 @@ void add_wait_command(CLI::App& application) {
       "Exit codes: 0 complete and verified, 1 timed out or failed, 2 usage error, 3 this receiver was ejected.\n\n"
       "Examples:\n"
       "  treecast wait grch38 --data-dir /data/treecast --version 2027-01-08 --timeout 15m\n"
+      "  treecast wait grch38 --data-dir /data/treecast --version 2027-01-08 --stream updates --through latest\n"
       "  treecast wait grch38 --data-dir /data/treecast --any-version -- sh -c 'ls \"$TREECAST_PATH\"'");
   const auto arguments = std::make_shared<WaitArguments>();
   command.add_option("NAME", arguments->query.name, "The dataset")->required()->type_name("");
@@ -93,6 +103,22 @@ void add_wait_command(CLI::App& application) {
           ->type_name("HEX");
   command.add_flag("--any-version", arguments->accepts_any_version, "Accept the current version, however old")
       ->excludes(version, checksum);
+  const auto assign_stream = [arguments](const std::string& text) { arguments->get_stream().name = text; };
+  CLI::Option* stream =
+      add_parsed_option(command, "--stream", assign_stream, "Also wait for this stream, whose base is the version")
+          ->type_name("STREAM");
+  const auto assign_offset = [arguments](const std::string& text) {
+    if (text != "latest") arguments->get_stream().through_offset = parse_offset(text);
+  };
+  CLI::Option* through = add_parsed_option(command, "--through", assign_offset,
+                                           "Its bytes below this offset, or with latest those that the sender has now")
+                             ->type_name("N")
+                             ->needs(stream);
+  stream->needs(through);
+  const auto assign_transfer = [arguments](const std::string& text) { arguments->get_stream().transfer_id = text; };
+  add_parsed_option(command, "--transfer", assign_transfer, "The stream's ID, if several have had that base")
+      ->type_name("ID")
+      ->needs(stream);
   add_duration_option(command, "--timeout", arguments->timeout, "Fail after this time; 0s checks once");
   set_command_action(command, [arguments] { return run_wait(*arguments); });
 }

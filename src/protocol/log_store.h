@@ -80,6 +80,9 @@ class LogSource : public LogReader {
   virtual BranchMatch match_branch(Offset /*offset*/, uint64_t /*run_id*/) const { return BranchMatch::kSame; }
   /// Returns the run id of `header` if it is signed for `offset` of this stream, but its frame is not in this log.
   virtual std::optional<uint64_t> find_forked_run(Offset /*offset*/, ByteView /*header*/) const { return std::nullopt; }
+  virtual StreamState get_stream_state() const { return {}; }
+  /// The run id of a stream's last frame.
+  virtual uint64_t get_last_run_id() const { return 0; }
   /// Sets a stream's take_overs and retired_keys.
   virtual void complete_announcement(Announcement& /*announcement*/) const {}
 };
@@ -215,6 +218,11 @@ class Replica : public LogReader {
   virtual std::optional<uint64_t> skip_to_frame(Offset /*offset*/, ByteView /*header*/) { return std::nullopt; }
   /// Returns the offset of the first intact frame in `bytes`, which begin at `offset`.
   virtual std::optional<Offset> find_intact_frame(Offset offset, ByteView /*bytes*/) const { return offset; }
+  /// Tells the job gate that a stream's durable frames below `content_offset` are released, and with `is_end` that the
+  /// stream ends there. Repeated calls are cheap.
+  virtual void record_release(uint64_t /*content_offset*/, bool /*is_end*/) {}
+  /// See StreamReceipt::gap.
+  virtual Range get_gap() const { return {}; }
   /// Durably clears LogExtent::is_catching_up. Requires is_open; repeated calls are cheap.
   virtual void finish_catch_up() {}
   /// From now on, a stream's spool trims its oldest released bytes, read or not, only when it is full.

@@ -46,7 +46,9 @@ struct TransferContext {
   mutable TransferCounters counters;
   mutable std::map<MemberIndex, PeerMonitor> peers;
   TimePoint tick_time = kInfinitePast;  ///< When a receiver last saw sender.tick increase.
-  bool makes_offers = true;             ///< False once a later run has stopped this one, which must not spread.
+  /// sender.stream.input_offset is at least what the stream's current sender had at this time, on this node's clock.
+  TimePoint statement_time = kInfinitePast;
+  bool makes_offers = true;  ///< False once a later run has stopped this one, which must not spread.
 
   const Announcement& get_announcement() const { return signed_announcement.value; }
   SessionKey get_key() const { return {get_announcement().generation, roster_tag}; }

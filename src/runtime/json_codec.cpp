@@ -21,11 +21,14 @@ using nlohmann::json;
 NLOHMANN_JSON_SERIALIZE_ENUM(SendResult, {{SendResult::kFailed, "failed"},
                                           {SendResult::kDelivered, "delivered"},
                                           {SendResult::kDeliveredWithEjections, "delivered_with_ejections"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamGap, begin_offset, end_offset)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamProgress, transfer_id, sender_offset, sender_offset_age_s,
+                                                released_offset, lag_s, gap)
 // A status that an earlier release stored lacks the later fields, which get their defaults.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TransferStatus, kind, name, version, state, durable_offset,
                                                 reused_bytes, parents, children, ejection_reason, detail,
                                                 relayed_stripes, rate_bps, limit_cause, lagging, base, cancelled,
-                                                generation, partial, will_retry)
+                                                generation, partial, will_retry, stream)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedHook, dataset, version, detail, will_rerun)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WithdrawalEjection, name, operation, version, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditStatus, state, finished_at_s, due_at_s, damage_count)

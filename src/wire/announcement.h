@@ -182,6 +182,7 @@ struct Announcement {
   bool has_failed = false;       ///< The run of a push has ended without a delivery. Its phase stays kActive.
   Offset release_offset = 0;     ///< Of a stream, when this run announced its roster.
   EarlierStream earlier_stream;  ///< For members that have missed its take-overs.
+  uint64_t final_run_id = 0;     ///< Of a concluded stream's trailer. See StreamState::released_run_id.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -210,7 +211,7 @@ struct Announcement {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
           scope, is_label_reused, suppliers, allows_revoked, requires_label_vote, notice_floor, verification_generation,
-          dropped_key_end, has_failed, release_offset, earlier_stream);
+          dropped_key_end, has_failed, release_offset, earlier_stream, Fixed{final_run_id});
   }
 };
 

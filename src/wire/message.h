@@ -105,11 +105,12 @@ struct Request {
   /// Nonzero if the announcement's roster lacks the child. Member indexes then refer to the recorded roster with this
   /// ObjectReference::get_tag().
   uint64_t roster_tag = 0;
+  uint64_t query_time_us = 0;  ///< In a stream's report binding, the child's clock. See QueryEcho.
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
           path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, reuse_end, is_relay, role,
-          reception, is_group_policed, is_loss_limited, scope, missing, is_starved, roster_tag);
+          reception, is_group_policed, is_loss_limited, scope, missing, is_starved, roster_tag, query_time_us);
   }
 };
 
@@ -124,9 +125,10 @@ struct SenderState {
   bool is_group_suspended = false;  ///< Members leave the group and receive by relay.
   Offset frame_begin = 0;  ///< A frame boundary near sent_end, at which a late member can take up the live data.
   Offset reuse_end = 0;    ///< The end of the last range that the sender has decided to skip.
+  StreamState stream;
 
   void visit_fields(auto& visit) {
-    visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended, frame_begin, reuse_end);
+    visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended, frame_begin, reuse_end, stream);
   }
 };
 
@@ -157,10 +159,12 @@ struct Heartbeat {
   Offset sent_end = 0;    ///< One past the highest log offset sent on this binding.
   HeadState head;
   SenderState sender;
+  /// The sender has stated `sender.stream` after the child sent the request with this query_time_us. Zero for none.
+  uint64_t answered_query_time_us = 0;
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, is_accepting, Fixed{timestamp}, Fixed{echoed_timestamp},
-          is_reply, sent_end, head, sender);
+          is_reply, sent_end, head, sender, answered_query_time_us);
   }
 };
 

@@ -32,6 +32,17 @@ struct ReleasePoint {
   void visit_fields(auto& visit) { visit(Fixed{transfer_id}, offset); }
 };
 
+/// The sender's position in a stream, in content offsets.
+struct StreamState {
+  uint64_t input_offset = 0;  ///< The end of the input that the sender has accepted.
+  uint64_t released_offset = 0;
+  /// Of the frame that ends at released_offset, or 0 if unknown. A log whose last frame has this run id agrees with the
+  /// sender's below released_offset, because the frames of one run are on one branch.
+  uint64_t released_run_id = 0;
+
+  void visit_fields(auto& visit) { visit(input_offset, released_offset, Fixed{released_run_id}); }
+};
+
 /// What a member's disk says about the stream of a querying sender, whichever key has signed it. Unsigned.
 struct SpoolSummary {
   bool is_informed = false;  ///< The disk remembers a stream of this name, and is not catching up.

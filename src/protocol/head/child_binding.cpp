@@ -27,6 +27,7 @@ void ChildBinding::handle_request(const Request& request, TimePoint now) {
   if (request.echoed_timestamp != request_.echoed_timestamp) echo_time_ = now;
   request_ = request;
   request_time_ = now;
+  query_echo_.record_query(request.query_time_us, now);
   is_reply_due_ |= !has_token || now - reply_time_ >= kMinReplyInterval;
   if (!has_token) return;
   skip_end_ = request.reuse_end;
@@ -165,7 +166,8 @@ void ChildBinding::send_heartbeat(const HeadState& head, TimePoint now) {
                                     .is_reply = is_reply_due_,
                                     .sent_end = sent_end_,
                                     .head = head,
-                                    .sender = context_->sender});
+                                    .sender = context_->sender,
+                                    .answered_query_time_us = query_echo_.answer_queries(context_->statement_time)});
   is_reply_due_ = false;
   burst_end_time_ = kInfiniteFuture;
 }

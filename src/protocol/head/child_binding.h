@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/head/query_echo.h"
 #include "protocol/head/repair_queue.h"
 #include "protocol/pull/served_log.h"
 #include "protocol/rate/pacer.h"
@@ -47,6 +48,7 @@ class ChildBinding {
   Token parent_token_;
   Request request_;
   RepairQueue queue_;
+  QueryEcho query_echo_;
   Pacer pacer_;
   TimestampSequence timestamps_;
   uint64_t sent_byte_count_ = 0;

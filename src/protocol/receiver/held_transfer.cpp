@@ -146,6 +146,7 @@ TransferSnapshot HeldTransfer::get_snapshot(TimePoint now) const {
       session_ ? session_->get_snapshot(now)
                : build_transfer_snapshot(announcement_.value, replica_->get_status(), notice_, now - start_time_);
   snapshot.replica.durable_content_size = recovery_.get_durable_content_size(snapshot.replica);
+  snapshot.gap = replica_->get_gap();
   if (is_absent_from_roster_ && snapshot.state != TransferState::kComplete) {
     snapshot.state = TransferState::kFailed;
     snapshot.detail = kAbsentFromRoster;

@@ -36,6 +36,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this),
                    std::bind_front(&PullFetcher::get_route, pull_fetcher_.get())),
       late_joiner_(context_, replica_, inputs.verifier),
+      stream_follower_(context_, replica_, now),
       claimant_(context_, inputs.vote),
       reporter_(context_),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
@@ -113,6 +114,7 @@ void MemberSession::forward_to_gateway(Range offsets) {
 void MemberSession::poll(PollTimer& timer, bool makes_offers) {
   if (context_.get_announcement().is_fenced) return parent_role_.announcer.poll(timer);
   context_.makes_offers = makes_offers;
+  stream_follower_.poll();
   late_joiner_.poll(timer);
   // After the verdict no sender advances the release point for a member that catches up.
   const bool is_concluded = context_.get_announcement().phase == TransferPhase::kConcluded;
@@ -151,6 +153,9 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
   snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : fetcher_.get_estimate().cause;
   if (is_spool_unread()) snapshot.cause = RateLimitCause::kSpoolUnread;
   snapshot.is_lagging = fetcher_.is_lagging();
+  snapshot.stream = context_.sender.stream;
+  if (context_.statement_time != kInfinitePast) snapshot.statement_age = now - context_.statement_time;
+  snapshot.lag = now - stream_follower_.get_complete_time();
 
   std::set<MemberIndex> parents;
   if (report_uplink_) parents.insert(report_uplink_->get_binding().get_parent());
@@ -188,6 +193,7 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
     sender.frame_begin = std::min(heartbeat.sender.frame_begin, kMaxOffset);
     sender.is_group_suspended = heartbeat.sender.is_group_suspended;
   }
+  stream_follower_.handle_heartbeat(heartbeat, now);
   sender.epoch = std::max(sender.epoch, heartbeat.sender.epoch);
   sender.sent_end = std::clamp(heartbeat.sender.sent_end, sender.sent_end, kMaxOffset);
   context_.reuse_map.advance_announced_end(heartbeat.sender.reuse_end);

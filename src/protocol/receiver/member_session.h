@@ -10,6 +10,7 @@
 #include "protocol/receiver/tick_monitor.h"
 #include "protocol/receiver/transfer_snapshot.h"
 #include "protocol/stream/late_joiner.h"
+#include "protocol/stream/stream_follower.h"
 
 namespace treecast {
 
@@ -77,6 +78,7 @@ class MemberSession {
   ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;
   LateJoiner late_joiner_;
+  StreamFollower stream_follower_;
   Claimant claimant_;
   Reporter reporter_;
   RateFloorMonitor rate_floor_;

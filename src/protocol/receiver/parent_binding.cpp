@@ -47,6 +47,8 @@ void ParentBinding::send_request(Request request, TimePoint now) {
   request.roster_tag = context_->roster_tag;
   request.timestamp = timestamps_.allocate(now);
   request.packet_size = packet_size_;
+  if (context_->is_stream() && request.role == BindingRole::kReport)
+    request.query_time_us = static_cast<uint64_t>(now.time_since_epoch() / 1us);
   send(std::move(request));
   ++context_->environment.counters.requests_sent;
   // A parent does not answer a request that closely follows its last reply.

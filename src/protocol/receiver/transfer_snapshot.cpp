@@ -14,7 +14,8 @@ TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const
   const bool is_deselected = notice && notice->is_deselection;
   TransferSnapshot snapshot{.announcement = announcement,
                             .ejection_reason = notice && !is_deselected ? notice->reason : std::nullopt,
-                            .replica = replica};
+                            .replica = replica,
+                            .lag = silence};
   const auto set_state = [&](TransferState state, std::string detail) {
     snapshot.state = state;
     snapshot.detail = std::move(detail);

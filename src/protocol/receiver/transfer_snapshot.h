@@ -24,9 +24,14 @@ struct TransferSnapshot {
   Rate receive_rate;
   RateLimitCause cause = RateLimitCause::kProbing;
   bool is_lagging = false;
+  /// These are for streams. See StreamProgress.
+  StreamState stream;
+  std::optional<Duration> statement_age;
+  Duration lag{};
+  Range gap;
 };
 
-/// Sets the fields up to `replica`. `silence` is the time since the last sign of the sender or a parent.
+/// Sets the fields up to `replica`, and `lag`. `silence` is the time since the last sign of the sender or a parent.
 TransferSnapshot build_transfer_snapshot(const Announcement& announcement, const ReplicaStatus& replica,
                                          const std::optional<Notice>& notice, Duration silence);
 

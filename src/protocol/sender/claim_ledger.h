@@ -23,6 +23,8 @@ class ClaimLedger {
   void update_records(TimePoint now);
 
   uint64_t get_epoch() const { return epoch_; }
+  /// Voids no claim. See LeadershipCheck.
+  uint64_t advance_epoch() { return ++epoch_; }
   /// The members that any registration or claim has named.
   uint32_t get_joined_count() const { return static_cast<uint32_t>(joined_members_.count_values()); }
 

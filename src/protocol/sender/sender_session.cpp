@@ -173,6 +173,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
 
 TimePoint SenderSession::poll(TimePoint now) {
   PollTimer timer(now);
+  context_.sender.stream = source_.get_stream_state();
   quorum_.poll(timer);
   if (abandon_fleet_proposals(quorum_, signer_)) quorum_.poll(timer);
   if (!verdict_) complete_revocations(now);
@@ -299,6 +300,7 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   const size_t joined_count = ledger_.get_joined_count();
   ledger_.apply_summary(report.summary, branches, source_.get_status().final_digest, now);
   if (ledger_.get_joined_count() > joined_count) join_time_ = now;
+  leadership_check_.record_claims(report.summary.claims);
   ejection_policy_.record_feedback();
   context_.sender.epoch = ledger_.get_epoch();
   parent_role_.collector.forward_admissions(report.summary.registrations);
@@ -486,6 +488,7 @@ void SenderSession::advance_tick(TimePoint now) {
   context_.sender.is_group_suspended = transmitter_.is_group_suspended();
   context_.sender.frame_begin = transmitter_.find_live_frame(context_.sender.rate);
   ++context_.sender.tick;
+  if (context_.is_stream()) leadership_check_.poll(now);
 }
 
 void SenderSession::apply_policy(TimePoint now) {
@@ -644,6 +647,7 @@ void SenderSession::announce(TransferPhase phase, const std::optional<Signed<Lab
   announcement.phase = phase;
   announcement.has_failed = verdict_ && phase == TransferPhase::kActive;
   announcement.binding = binding;
+  if (phase == TransferPhase::kConcluded) announcement.final_run_id = source_.get_last_run_id();
   if (binding && binding->value.is_final()) announcement.allows_revoked = allows_revoked_contents();
   TREECAST_CHECK(announcement.get_revision() > context_.get_announcement().get_revision());
   context_.signed_announcement = Signed<Announcement>::create(std::move(announcement), signer_);

@@ -11,6 +11,7 @@
 #include "protocol/sender/sender_operation.h"
 #include "protocol/sender/transmitter.h"
 #include "protocol/stream/fork_detector.h"
+#include "protocol/stream/leadership_check.h"
 #include "protocol/stream/resume_check.h"
 
 namespace treecast {
@@ -137,6 +138,7 @@ class SenderSession final : public SenderOperation {
   RateGovernor governor_;
   Transmitter transmitter_;
   ForkDetector fork_detector_{context_, source_};
+  LeadershipCheck leadership_check_{context_, ledger_};
   std::optional<ResumeCheck> resume_check_;  ///< Set until it has passed.
   LabelElection election_;
 

@@ -4,6 +4,7 @@
 #include "runtime/client/directory_watcher.h"
 #include "runtime/client/receiver_query.h"
 #include "runtime/client/shared_rehash.h"
+#include "runtime/client/stream_gate.h"
 #include "runtime/control/control_client.h"
 #include "runtime/log.h"
 #include "runtime/naming.h"
@@ -20,6 +21,7 @@ namespace treecast {
 namespace {
 
 constexpr Duration kStatusInterval = 200ms;
+constexpr Duration kDatasetCheckInterval = 5s;
 constexpr Duration kFirstLogDelay = 1s;
 constexpr Duration kLogInterval = 60s;
 /// A version conflict is followed by the sender's ejection notice, which is the more exact result.
@@ -42,7 +44,7 @@ std::string describe_transfer(const DatasetQuery& query, const std::optional<Tra
   const std::string subject = describe_query(query) + " is not complete";
   if (!transfer && find_transfer_status(query.data_directory, TransferKind::kStream, query.name)) {
     return fmt::format(
-        "{0} is a stream, and no dataset has that name: `wait` gates only datasets; "
+        "{0} is a stream, and no dataset has that name: pass its base dataset with --stream {0}, or "
         "read the stream with `treecast tail {0}`",
         query.name);
   }
@@ -167,9 +169,8 @@ WaitResult check_dataset(const Catalog& catalog, const DatasetQuery& query, Reha
   return result;
 }
 
-}  // namespace
-
-WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> timeout) {
+/// `stream_gate` is null for a dataset alone.
+WaitResult wait_for_gate(const DatasetQuery& query, StreamGate* stream_gate, std::optional<Duration> timeout) {
   const Catalog catalog(get_posix_file_system(), absolute(query.data_directory));
   const DatasetLayout layout(query.data_directory, query.name);
   const TimePoint start_time = TimePoint::clock::now();
@@ -178,11 +179,32 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
   std::string logged_message;
   DirectoryWatcher watcher;
   RehashState rehash{start_time + std::min(timeout.value_or(Duration::max()), kReceiverRehashTimeout)};
+  // Set while only the stream is awaited. The dataset's check examines every file, so it is then repeated rarely.
+  std::optional<std::string> published_label;
+  TimePoint dataset_check_time = kInfinitePast;
   while (true) {
     const TimePoint now = TimePoint::clock::now();
     bool will_retry = false;
     rehash.is_left_to_receiver = false;
-    WaitResult result = check_dataset(catalog, query, rehash, will_retry);
+    const auto check_stream = [&](const std::string& label) {
+      return stream_gate->check_stream(query.name + "@" + label);
+    };
+    WaitResult result{.outcome = WaitOutcome::kPublished};
+    if (published_label && now < dataset_check_time + kDatasetCheckInterval) result = check_stream(*published_label);
+    if (result.outcome == WaitOutcome::kPublished) {
+      result = check_dataset(catalog, query, rehash, will_retry);
+      dataset_check_time = TimePoint::clock::now();
+      published_label = result.outcome == WaitOutcome::kPublished ? std::optional(result.version) : std::nullopt;
+      if (const std::optional<std::string> label = published_label ? published_label : query.version;
+          label && stream_gate) {
+        WaitResult stream = check_stream(*label);
+        if (stream.outcome == WaitOutcome::kFailed) return stream;
+        result.stream_offset = stream.stream_offset;
+        if (published_label && stream.outcome != WaitOutcome::kPublished) result = std::move(stream);
+      }
+    } else if (result.outcome == WaitOutcome::kFailed) {
+      return result;
+    }
     if (result.outcome == WaitOutcome::kPublished) return result;
     // An ejected receiver catches up by itself.
     if (result.outcome != WaitOutcome::kFailed || will_retry) last_healthy_time = now;
@@ -196,6 +218,18 @@ WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> t
     }
     watcher.wait_for_change(layout.get_root(), std::min(remaining_time, kStatusInterval));
   }
+}
+
+}  // namespace
+
+WaitResult wait_for_dataset(const DatasetQuery& query, std::optional<Duration> timeout) {
+  return wait_for_gate(query, nullptr, timeout);
+}
+
+WaitResult wait_for_dataset_and_stream(const DatasetQuery& query, const StreamQuery& stream,
+                                       std::optional<Duration> timeout) {
+  StreamGate stream_gate(query.data_directory, stream, timeout.has_value());
+  return wait_for_gate(query, &stream_gate, timeout);
 }
 
 }  // namespace treecast

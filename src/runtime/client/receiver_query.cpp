@@ -9,6 +9,7 @@
 #include "runtime/naming.h"
 #include "runtime/receiver/status_file.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/stream/spool_files.h"
 
 namespace treecast {
 namespace {
@@ -73,6 +74,14 @@ std::string describe_missing_transfer(const std::filesystem::path& data_director
 bool can_read_digests(const DatasetLayout& layout, TransferId transfer_id) {
   const Path path = DatasetLayout::get_frame_file_path(layout.get_log_directory(transfer_id));
   return euidaccess(path.c_str(), R_OK) == 0 || errno != EACCES;
+}
+
+void require_spool_access(const Path& data_directory, const std::string& name) {
+  const Path directory = get_spool_directory(data_directory, name);
+  if (euidaccess(directory.c_str(), R_OK | X_OK) == 0 || errno != EACCES) return;
+  throw UsageError(fmt::format(
+      "this user may not read {:?}; add the user to that directory's group, or run the receiver with --public-streams",
+      directory.string()));
 }
 
 std::optional<Digest> parse_checksum(const DatasetQuery& query) {

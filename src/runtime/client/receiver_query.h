@@ -20,6 +20,9 @@ std::string describe_missing_transfer(const std::filesystem::path& data_director
 /// False if this user may not read every file of the version, and therefore not its frame file either.
 bool can_read_digests(const DatasetLayout& layout, TransferId transfer_id);
 
+/// Throws UsageError if this user may not read the spool of the stream `name`.
+void require_spool_access(const Path& data_directory, const std::string& name);
+
 /// Throws UsageError unless `query.checksum` is unset or has 64 hexadecimal digits.
 std::optional<Digest> parse_checksum(const DatasetQuery& query);
 /// The newest version that `query` selects, usable or not.

@@ -1,7 +1,6 @@
 #include "treecast/stream_reader.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <charconv>
 #include <utility>
@@ -37,14 +36,6 @@ uint64_t parse_term(std::string_view transfer_id) {
   const size_t separator = transfer_id.find('.');
   if (separator != std::string_view::npos) std::from_chars(&transfer_id[separator] + 1, &transfer_id.back() + 1, term);
   return term;
-}
-
-void require_spool_access(const Path& data_directory, const std::string& name) {
-  const Path directory = get_spool_directory(data_directory, name);
-  if (euidaccess(directory.c_str(), R_OK | X_OK) == 0 || errno != EACCES) return;
-  throw UsageError(fmt::format(
-      "this user may not read {:?}; add the user to that directory's group, or run the receiver with --public-streams",
-      directory.string()));
 }
 
 TransferId find_stored_transfer(const Path& data_directory, const std::string& name, const std::string& transfer_id) {

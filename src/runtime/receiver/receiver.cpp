@@ -83,6 +83,19 @@ bool will_retry(const TransferSnapshot& snapshot) {
          !replica.is_aborted(snapshot.announcement.phase);
 }
 
+std::optional<StreamProgress> convert_stream_progress(const TransferSnapshot& snapshot) {
+  const Announcement& announcement = snapshot.announcement;
+  if (announcement.transfer.kind != TransferKind::kStream) return std::nullopt;
+  StreamProgress progress{.transfer_id = fmt::format("{:016x}", announcement.transfer.id),
+                          .sender_offset = snapshot.stream.input_offset,
+                          .released_offset = snapshot.stream.released_offset};
+  if (snapshot.statement_age) progress.sender_offset_age_s = to_seconds(*snapshot.statement_age);
+  if (snapshot.state != TransferState::kComplete && announcement.phase != TransferPhase::kCancelled)
+    progress.lag_s = to_seconds(snapshot.lag);
+  if (!snapshot.gap.empty()) progress.gap = {snapshot.gap.begin, snapshot.gap.end};
+  return progress;
+}
+
 TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
   const TransferIdentity& transfer = snapshot.announcement.transfer;
   return {
@@ -104,7 +117,8 @@ TransferStatus convert_snapshot(const TransferSnapshot& snapshot) {
       .cancelled = snapshot.state == TransferState::kFailed && snapshot.replica.is_aborted(snapshot.announcement.phase),
       .generation = snapshot.announcement.generation,
       .partial = !snapshot.announcement.is_fleet_wide(),
-      .will_retry = will_retry(snapshot)};
+      .will_retry = will_retry(snapshot),
+      .stream = convert_stream_progress(snapshot)};
 }
 
 AuditStatus load_audit_status(const Path& data_directory) try {

@@ -114,8 +114,13 @@ class FrameSink {
   virtual void finish_catch_up() {}
   /// See Replica. Does not block.
   virtual void set_archive(bool /*is_archive*/) {}
-  /// Makes the next open() continue a stream at the frame with this verified header. Does not block.
-  virtual void request_skip(const FrameHeader& /*header*/) {}
+  /// Makes the next open() continue a stream at the frame with this verified header. The frames below the content
+  /// offset `durable_offset` are intact, and the last has `durable_run_id`. Does not block.
+  virtual void request_skip(const FrameHeader& /*header*/, uint64_t /*durable_offset*/, uint64_t /*durable_run_id*/) {}
+  /// See Replica. Belongs to group 2.
+  virtual void record_release(uint64_t /*content_offset*/, bool /*is_end*/) {}
+  /// See Replica. Does not block.
+  virtual Range get_gap() const { return {}; }
   /// Returns true if another process has found damage in the published copy, or has deleted it.
   virtual bool has_damage_mark() { return false; }
   /// Returns true if the published copy's metadata shows a change since publish(). Reads no content.

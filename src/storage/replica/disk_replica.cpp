@@ -170,8 +170,8 @@ void DiskReplica::skip(Range range) {
 std::optional<uint64_t> DiskReplica::skip_to_frame(Offset offset, ByteView header) {
   const auto verified = verify_frame_header(header, context_.transfer.id, offset, context_.verifier);
   if (!verified || !pipeline_) return std::nullopt;
-  context_.sink->request_skip(*verified);
   const uint64_t durable_content_size = context_.status.durable_content_size;
+  context_.sink->request_skip(*verified, durable_content_size, context_.status.durable_run_id);
   restart_verification();
   context_.status.durable_content_size = durable_content_size;  // No stored byte is in doubt.
   return verified->content_offset;
@@ -186,6 +186,13 @@ void DiskReplica::finish_catch_up() {
   if (std::exchange(has_caught_up_, true)) return;
   jobs_.submit(
       context_.executors.sync, [sink = context_.sink] { sink->finish_catch_up(); }, [] {});
+}
+
+void DiskReplica::record_release(uint64_t content_offset, bool is_end) {
+  if (std::pair(content_offset, is_end) <= recorded_release_) return;
+  recorded_release_ = {content_offset, is_end};
+  jobs_.submit(
+      context_.executors.sync, [=, sink = context_.sink] { sink->record_release(content_offset, is_end); }, [] {});
 }
 
 void DiskReplica::set_live_cursor(std::optional<Offset> frame_begin) {

@@ -57,6 +57,8 @@ class DiskReplica final : public Replica {
   std::optional<Offset> find_intact_frame(Offset offset, ByteView bytes) const override;
   void finish_catch_up() override;
   void set_archive(bool is_archive) override { context_.sink->set_archive(is_archive); }
+  void record_release(uint64_t content_offset, bool is_end) override;
+  Range get_gap() const override { return context_.sink->get_gap(); }
   void set_live_cursor(std::optional<Offset> frame_begin) override;
   void save_announcement(const Signed<Announcement>& announcement) override;
   void set_publication_blocked(bool is_blocked) override { is_publication_blocked_ = is_blocked; }
@@ -88,6 +90,7 @@ class DiskReplica final : public Replica {
   Signed<Announcement> announcement_;
   std::optional<TransferRecords> records_;
   bool has_caught_up_ = false;
+  std::pair<uint64_t, bool> recorded_release_;  ///< The highest arguments of record_release().
   Verifier announcement_verifier_;
   ReadCache read_cache_;
   std::unique_ptr<ReplicaPipeline> pipeline_;  ///< Null unless receiving.

@@ -11,8 +11,9 @@ constexpr uint64_t kMaxSpoolCount = 256;
 
 }  // namespace
 
-ReplacedSpools::ReplacedSpools(const SpoolFiles& current, uint64_t capacity)
-    : overhead_size_(capacity / kMaxSpoolCount) {
+ReplacedSpools::ReplacedSpools(Spool& current_spool, uint64_t capacity)
+    : current_(current_spool), overhead_size_(capacity / kMaxSpoolCount) {
+  const SpoolFiles& current = current_.get_files();
   for (const SpoolFiles& files : list_spools(current.get_file_system(), current.get_directory())) {
     ReplacedSpool spool{files, files.get_transfer_id() == current.get_transfer_id()};
     const SpoolCheckpoint checkpoint = files.load_checkpoint();
@@ -53,27 +54,49 @@ bool ReplacedSpools::trim_segment(bool keeps_unread) {
 bool ReplacedSpools::trim_oldest_segment(bool keeps_unread) {
   for (auto spool = spools_.begin(); spool != spools_.end(); ++spool) {
     const SpoolFiles& files = spool->files;
-    std::list<Segment>& segments = spool->segments;
-    if (!segments.empty()) {
-      const Segment oldest = segments.front();
-      // The operator may have deleted the file.
-      const bool has_data = files.find_segment_end(oldest.begin) > oldest.begin.log_offset;
-      const auto lock = has_data ? files.lock_consumed_segment(oldest.begin, oldest.end, keeps_unread) : nullptr;
-      if (has_data && !lock) continue;
-      segments.pop_front();
-      if (!segments.empty() && !oldest.is_detached) {
-        files.save_checkpoint({.retained_begin = segments.front().begin, .synced_end = segments.front().begin});
-      }
-      if (spool->is_current || !segments.empty()) {
-        files.get_file_system().remove(files.get_segment_path(oldest.begin));
-        return true;
-      }
+    if (spool->segments.empty()) {
+      if (spool->is_current) continue;
+      remove_replaced_spool(files, {files.load_checkpoint().retained_begin.content_offset, kMaxOffset});
+      spools_.erase(spool);
+      return true;
     }
-    if (spool->is_current) continue;
-    files.remove_all();
-    spools_.erase(spool);
+    const Segment oldest = spool->segments.front();
+    // The operator may have deleted the file.
+    const bool has_data = files.find_segment_end(oldest.begin) > oldest.begin.log_offset;
+    const auto lock = has_data ? files.lock_consumed_segment(oldest.begin, oldest.end, keeps_unread) : nullptr;
+    if (has_data && !lock) continue;
+    if (remove_first_segment(*spool)) spools_.erase(spool);
     return true;
   }
+  return false;
+}
+
+bool ReplacedSpools::remove_first_segment(ReplacedSpool& spool) {
+  const SpoolFiles& files = spool.files;
+  const Segment segment = spool.segments.front();
+  spool.segments.pop_front();
+  const bool is_last = !spool.is_current && spool.segments.empty();
+  SpoolCheckpoint checkpoint = spool.is_current ? current_.get_checkpoint() : files.load_checkpoint();
+  const bool is_read = segment.end == segment.begin.log_offset || files.has_mark(files.get_read_mark_path(segment.end));
+  // The gap already has the bytes that follow a detached segment.
+  Range lost = is_read ? Range{} : Range::from_value(segment.begin.content_offset);
+  if (!segment.is_detached) {
+    const LogPosition next = is_last ? checkpoint.synced_end : spool.segments.front().begin;
+    const bool has_lost_file = segment.begin != checkpoint.retained_begin || segment.end < next.log_offset;
+    lost = is_read && !has_lost_file ? Range{} : Range{checkpoint.retained_begin.content_offset, next.content_offset};
+    checkpoint.extend_gap(lost);
+    checkpoint = {.retained_begin = next, .synced_end = std::max(checkpoint.synced_end, next), .gap = checkpoint.gap};
+  } else if (is_last) {
+    lost = {is_read ? checkpoint.retained_begin.content_offset : lost.begin, kMaxOffset};
+  }
+  if (is_last) {
+    remove_replaced_spool(files, lost);
+    return true;
+  }
+  checkpoint.extend_gap(lost);
+  if (spool.is_current) current_.extend_gap(lost);
+  if (!segment.is_detached || !is_read) files.save_checkpoint(checkpoint);
+  files.get_file_system().remove(files.get_segment_path(segment.begin));
   return false;
 }
 

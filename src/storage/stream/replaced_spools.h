@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "storage/stream/spool_files.h"
+#include "storage/stream/spool.h"
 
 namespace treecast {
 
@@ -10,7 +10,7 @@ namespace treecast {
 /// the capacity with the current spool. Blocks and throws Error.
 class ReplacedSpools {
  public:
-  ReplacedSpools(const SpoolFiles& current, uint64_t capacity);
+  ReplacedSpools(Spool& current_spool, uint64_t capacity);
 
   uint64_t get_data_size() const;
   /// The share of the capacity: get_data_size() and a fixed charge for each spool.
@@ -31,7 +31,10 @@ class ReplacedSpools {
   };
 
   bool trim_oldest_segment(bool keeps_unread);
+  /// Deletes the first of spool.segments, and records its unread bytes as a gap. Returns true if the spool is gone.
+  bool remove_first_segment(ReplacedSpool& spool);
 
+  Spool& current_;
   /// Charged for each spool, which bounds the number of short transfers that are kept.
   uint64_t overhead_size_;
   std::list<ReplacedSpool> spools_;  ///< The oldest first.

@@ -253,6 +253,11 @@ void Spool::raise_release_offset(Offset offset) {
   checkpoint_.release_offset = std::max(checkpoint_.release_offset, offset);
 }
 
+void Spool::extend_gap(Range lost) {
+  const std::lock_guard lock(mutex_);
+  checkpoint_.extend_gap(lost);
+}
+
 void Spool::trim(Offset offset) {
   std::vector<LogPosition> trimmed_segments;
   while (segments_.size() > 1 && segments_[1].log_offset <= offset) {
@@ -276,10 +281,11 @@ void Spool::drop_damaged_tail(LogPosition position) {
   recover();
 }
 
-void Spool::skip_to(const FrameHeader& header) {
+void Spool::skip_to(const FrameHeader& header, uint64_t gap_begin) {
   SpoolCheckpoint checkpoint = get_checkpoint();
   const LogPosition begin = get_begin_position(header);
   if (begin <= checkpoint.retained_begin) return;
+  checkpoint.extend_gap({gap_begin, begin.content_offset});
   if (checkpoint.detached.empty()) checkpoint.detached.begin = checkpoint.retained_begin.log_offset;
   checkpoint.detached.end = begin.log_offset;
   checkpoint.retained_begin = begin;

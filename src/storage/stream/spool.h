@@ -45,13 +45,16 @@ class Spool {
 
   /// The offset becomes durable with the next checkpoint.
   void raise_release_offset(Offset offset);
+  /// Adds content offsets to the gap, which becomes durable with the next checkpoint.
+  void extend_gap(Range lost);
   /// Saves a checkpoint, and deletes the segments that end at or below `offset`, except the last.
   /// The frames below `offset` are synced.
   void trim(Offset offset);
   /// Durably drops everything from the damaged frame at `position` on.
   void drop_damaged_tail(LogPosition position);
-  /// Durably continues the log at the frame with this header, and detaches the segments before it.
-  void skip_to(const FrameHeader& header);
+  /// Durably continues the log at the frame with this header, and detaches the segments before it. The gap begins
+  /// at the content offset `gap_begin`.
+  void skip_to(const FrameHeader& header, uint64_t gap_begin);
 
   const SpoolFiles& get_files() const { return files_; }
   SpoolCheckpoint get_checkpoint() const;

@@ -33,6 +33,11 @@ std::vector<SegmentName> list_segment_names(FileSystem& file_system, const Path&
 
 }  // namespace
 
+void SpoolCheckpoint::extend_gap(Range lost) {
+  gap = get_gap();
+  if (!lost.empty()) gap = gap->empty() ? lost : Range{std::min(gap->begin, lost.begin), std::max(gap->end, lost.end)};
+}
+
 Path SpoolFiles::get_segment_path(LogPosition begin) const {
   return directory_ / format_file_name(fmt::format("segment.{:016x}.{:016x}", begin.log_offset, begin.content_offset));
 }
@@ -98,8 +103,27 @@ void SpoolFiles::require_readable_records() const {
 }
 
 void SpoolFiles::save_synced_end(LogPosition synced_end, uint64_t first_offset) const {
-  const Path path = directory_ / format_file_name("synced");
-  const Bytes bytes = encode_record(SyncedEndRecord{synced_end, first_offset});
+  overwrite_record("synced", encode_record(SyncedEndRecord{synced_end, first_offset}));
+}
+
+ReleaseRecord SpoolFiles::load_release(std::span<const TakeOver> take_overs) const {
+  ReleaseRecord record = load_record_if_readable<ReleaseRecord>(file_system_, directory_ / format_file_name("released"))
+                             .value_or(ReleaseRecord{});
+  for (const TakeOver& take_over : take_overs) {
+    if (take_over.generation <= record.fence_generation) continue;
+    record = {std::min(record.content_offset, take_over.content_offset), false, take_over.generation};
+  }
+  return record;
+}
+
+void SpoolFiles::save_release(const ReleaseRecord& record) const {
+  if (!record.is_end) return overwrite_record("released", encode_record(record));
+  make_synced_end_durable();
+  save_record(file_system_, directory_ / format_file_name("released"), record);
+}
+
+void SpoolFiles::overwrite_record(std::string_view suffix, ByteView bytes) const {
+  const Path path = directory_ / format_file_name(suffix);
   try {
     file_system_.open_file(path, OpenMode::kWrite)->write(0, bytes);
   } catch (const IoError& error) {

@@ -19,13 +19,19 @@ struct SpoolCheckpoint {
   std::vector<RetiredKey> retired_keys;
   std::optional<PublicKey> signing_key;
   Offset dropped_key_end = 0;  ///< See Announcement.
+  std::optional<Range> gap;    ///< See get_gap().
   bool is_rebuilt = false;     ///< The record is damaged or lost, and the positions stem from the segments. Not stored.
 
+  /// See StreamReceipt::gap. A record that was rebuilt, or stored before release 0.5.0, does not show whether the
+  /// trimmed bytes were read, so they count as lost.
+  Range get_gap() const { return gap.value_or(Range{0, retained_begin.content_offset}); }
+  /// Call before retained_begin advances, even with an empty range.
+  void extend_gap(Range lost);
   bool retains(LogPosition segment) const { return segment >= retained_begin || detached.contains(segment.log_offset); }
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) {
     visit(retained_begin, synced_end, release_offset, trimmed_checksum, detached, first_offset, take_overs,
-          retired_keys, signing_key, first_run_id, dropped_key_end);
+          retired_keys, signing_key, first_run_id, dropped_key_end, gap);
   }
 };
 
@@ -35,6 +41,16 @@ struct SyncedEndRecord {
 
   bool decode_version1(ByteView body);
   void visit_fields(auto& visit) { visit(position, first_offset); }
+};
+
+/// "This receiver has durably stored the sender's released frames up to `content_offset`, apart from its gap."
+struct ReleaseRecord {
+  uint64_t content_offset = 0;
+  bool is_end = false;            ///< The sender has concluded the stream at that offset.
+  uint64_t fence_generation = 0;  ///< Of the latest take-over that the record accounts for.
+
+  bool operator==(const ReleaseRecord&) const = default;
+  void visit_fields(auto& visit) { visit(content_offset, is_end, fence_generation); }
 };
 
 /// The files of one transfer's spool, as its writer and the readers in other processes see them.
@@ -67,6 +83,12 @@ class SpoolFiles {
   void make_synced_end_durable() const;
   void remove_synced_end() const { file_system_.remove(directory_ / format_file_name("synced")); }
 
+  /// Returns zeros if the record is missing or damaged. Lowers it to the `take_overs` that it does not account for,
+  /// because a forced one can abandon released bytes.
+  ReleaseRecord load_release(std::span<const TakeOver> take_overs) const;
+  /// Durable, together with the synced end, only for the stream's end. A power loss may lower any other record.
+  void save_release(const ReleaseRecord& record) const;
+
   /// Exists while LogExtent::is_catching_up is true.
   Path get_catch_up_path() const { return directory_ / format_file_name("catching-up"); }
 
@@ -86,6 +108,7 @@ class SpoolFiles {
 
  private:
   SpoolCheckpoint rebuild_checkpoint(const std::optional<SyncedEndRecord>& synced) const;
+  void overwrite_record(std::string_view suffix, ByteView bytes) const;
   std::string format_file_name(std::string_view suffix) const;
 
   FileSystem& file_system_;

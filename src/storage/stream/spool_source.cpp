@@ -68,6 +68,7 @@ SpoolSource::SpoolSource(std::shared_ptr<Spool> spool, bool has_ended, const Dig
   cache_.get_available().insert({0, status_.produced_end});
   cache_.get_available().erase(spool_->get_trimmed());
   load_frame_boundaries();
+  released_ = find_boundary(release_offset_);
   update_buffer_usage();
 }
 
@@ -77,21 +78,27 @@ void SpoolSource::load_frame_boundaries() {
     if (index + 1 < segments.size() && segments[index + 1].log_offset <= release_offset_) continue;
     std::optional<SegmentCursor> cursor = SegmentCursor::open(spool_->get_files(), segments[index], segments[index]);
     while (const std::optional<FrameHeader> header = cursor ? cursor->read_header() : std::nullopt) {
-      if (frame_boundaries_.empty()) frame_boundaries_.push_back({header->log_offset});
-      frame_boundaries_.push_back({header->get_log_end(), header->run_id});
+      if (frame_boundaries_.empty()) frame_boundaries_.push_back({header->log_offset, 0, header->content_offset});
+      frame_boundaries_.push_back({header->get_log_end(), header->run_id, header->get_content_end()});
       cursor->advance_past(*header);
     }
   }
-  if (frame_boundaries_.empty()) frame_boundaries_.push_back({status_.produced_end});
+  if (frame_boundaries_.empty()) frame_boundaries_.push_back({status_.produced_end, 0, get_spooled_offset()});
   if (frame_boundaries_.back().offset != status_.produced_end) {
     throw Error(fmt::format("the spool in {:?} has no valid frame header at log offset {}",
                             spool_->get_files().get_directory().string(), frame_boundaries_.back().offset));
   }
 }
 
-Offset SpoolSource::find_frame_begin(Offset offset) const {
+SpoolSource::FrameBoundary SpoolSource::find_boundary(Offset offset) const {
   const auto next = std::ranges::upper_bound(frame_boundaries_, offset, {}, &FrameBoundary::offset);
-  return next == frame_boundaries_.begin() ? 0 : std::prev(next)->offset;
+  return next == frame_boundaries_.begin() ? FrameBoundary{} : *std::prev(next);
+}
+
+Offset SpoolSource::find_frame_begin(Offset offset) const { return find_boundary(offset).offset; }
+
+StreamState SpoolSource::get_stream_state() const {
+  return {std::max(input_offset_, get_spooled_offset()), released_.content_offset, released_.run_id};
 }
 
 BranchMatch SpoolSource::match_branch(Offset offset, uint64_t run_id) const {
@@ -242,7 +249,7 @@ void SpoolSource::publish_commit(Commit& commit) {
   while (frame_boundaries_.back().offset < commit.position.log_offset) {
     const ByteView frame = ByteView(commit.frames).subspan(frame_boundaries_.back().offset - status_.produced_end);
     const FrameHeader header = decode_frame_header(frame).value();
-    frame_boundaries_.push_back({header.get_log_end(), header.run_id});
+    frame_boundaries_.push_back({header.get_log_end(), header.run_id, header.get_content_end()});
   }
   cache_.append(status_.produced_end, std::move(commit.frames));
   status_.produced_end = commit.position.log_offset;
@@ -262,9 +269,10 @@ void SpoolSource::start_trim() {
         // The comparison needs the released segments, and the spool does not grow before it ends.
         spool_->trim(is_overlap_verified ? offset : 0);
       },
-      [this, offset = release_offset_] {
+      [this, offset = release_offset_, boundary = find_boundary(release_offset_)] {
         is_job_pending_ = false;
         status_.release_offset = offset;
+        released_ = boundary;
         evict_trimmed_range();
       });
 }

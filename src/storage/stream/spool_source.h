@@ -27,6 +27,8 @@ class SpoolSource final : public StreamSource {
   Offset find_frame_begin(Offset offset) const override;
   BranchMatch match_branch(Offset offset, uint64_t run_id) const override;
   std::optional<uint64_t> find_forked_run(Offset offset, ByteView header) const override;
+  StreamState get_stream_state() const override;
+  uint64_t get_last_run_id() const override { return frame_boundaries_.back().run_id; }
   void complete_announcement(Announcement& announcement) const override;
   uint64_t get_content_offset(Offset log_offset) const override;
   size_t append(ByteView input) override;
@@ -43,6 +45,7 @@ class SpoolSource final : public StreamSource {
   struct FrameBoundary {
     Offset offset = 0;
     uint64_t run_id = 0;  ///< Of the frame that ends at `offset`. May be 0 in the first of frame_boundaries_.
+    uint64_t content_offset = 0;
   };
 
   struct Commit {
@@ -56,6 +59,8 @@ class SpoolSource final : public StreamSource {
   /// Takes the prefix of `input` that an earlier run spooled, as far as there is room, and returns its size.
   size_t append_overlap(ByteView input);
   void load_frame_boundaries();
+  /// Returns the last boundary at or below `offset`, or zeros if none is known.
+  FrameBoundary find_boundary(Offset offset) const;
   void start_comparison();
   void start_commit();
   void write_commit(Commit& commit) const;
@@ -83,6 +88,7 @@ class SpoolSource final : public StreamSource {
   Bytes pending_input_;
   bool is_input_finished_ = false;
   Offset release_offset_ = 0;  ///< Ahead of status_.release_offset until it is durable.
+  FrameBoundary released_;     ///< At status_.release_offset.
   bool is_job_pending_ = false;
   TimePoint commit_time_ = kInfinitePast;
   TimePoint trim_time_ = kInfinitePast;

@@ -2,6 +2,7 @@
 
 #include "storage/fs/file_system.h"
 #include "storage/stream/stream_branch.h"
+#include "storage/stream/stream_receipt.h"
 
 namespace treecast {
 
@@ -16,12 +17,13 @@ struct StreamHistory {
     bool is_lost = false;             ///< Stands for an entry of a damaged record, and has only transfer_id.
     std::optional<uint64_t> term;     ///< The latest StreamBranch::term.
     uint64_t missed_term = 0;         ///< The latest term before the next stream for which no take-over is known, or 0.
+    std::optional<StreamReceipt> receipt;  ///< Set once the spool is deleted.
 
     /// True if a take-over that take_overs lacks may have abandoned unreleased frames.
     bool may_lack_take_over() const { return missed_term > get_latest_term(take_overs); }
     bool operator==(const Entry&) const = default;
     void visit_fields(auto& visit) {
-      visit(Fixed{transfer_id}, base, name_reuse, take_overs, has_all_take_overs, is_lost, term, missed_term);
+      visit(Fixed{transfer_id}, base, name_reuse, take_overs, has_all_take_overs, is_lost, term, missed_term, receipt);
     }
   };
 

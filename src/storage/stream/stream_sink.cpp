@@ -67,9 +67,9 @@ StoredLog StreamSink::open_spool() {
   spool_.recover();
   std::unique_lock skip_lock(mutex_);
   is_catching_up_ = is_catching_up;
-  const std::optional<FrameHeader> skip = std::exchange(requested_skip_, std::nullopt);
+  const std::optional<SkipRequest> skip = std::exchange(requested_skip_, std::nullopt);
   skip_lock.unlock();
-  if (skip) spool_.skip_to(*skip);
+  if (skip) apply_skip(*skip);
   // A waiting reader locks this segment before it has any data.
   spool_.prepare_segment(spool_.get_checkpoint().retained_begin);
   const LogPosition last_frame_begin = load_last_frame();
@@ -78,7 +78,7 @@ StoredLog StreamSink::open_spool() {
     if (spool_.get_end() <= take_over.offset) spool_.get_files().remove_read_marks_above(take_over.offset);
   }
   write_chain_ = commit_chain_ = {};
-  replaced_spools_.emplace(spool_.get_files(), capacity_);
+  replaced_spools_.emplace(spool_, capacity_);
   // A fenced member serves its frames unverified, so that a damaged one hides no others. The take-over verifies them.
   const LogPosition begin =
       std::max(find_verifiable_begin(), branch_.is_fenced ? last_frame_begin : select_verification_begin());
@@ -93,6 +93,21 @@ StoredLog StreamSink::open_spool() {
   const std::lock_guard lock(verification_mutex_);
   unverified_ = {branch_.is_fenced ? Range{} : log.verified_on_read};
   return log;
+}
+
+// The frame at the join position follows released bytes. Unless it is of the same run as the stored frames, those that
+// are not known to be released may be of another branch.
+void StreamSink::apply_skip(const SkipRequest& skip) {
+  uint64_t gap_begin = skip.durable_offset;
+  if (skip.header.run_id != skip.durable_run_id)
+    gap_begin = std::min(gap_begin, spool_.get_files().load_release(branch_.take_overs).content_offset);
+  spool_.skip_to(skip.header, gap_begin);
+}
+
+void StreamSink::record_release(uint64_t content_offset, bool is_end) {
+  const ReleaseRecord stored = spool_.get_files().load_release(branch_.take_overs);
+  if (std::pair(content_offset, is_end) > std::pair(stored.content_offset, stored.is_end))
+    spool_.get_files().save_release({content_offset, is_end, get_fence_generation(branch_.take_overs)});
 }
 
 void StreamSink::record_history() const {
@@ -185,9 +200,9 @@ LogExtent StreamSink::get_extent(uint64_t entry_margin) const {
       is_catching_up_,          last_run_id_};
 }
 
-void StreamSink::request_skip(const FrameHeader& header) {
+void StreamSink::request_skip(const FrameHeader& header, uint64_t durable_offset, uint64_t durable_run_id) {
   const std::lock_guard lock(mutex_);
-  requested_skip_ = header;
+  requested_skip_ = {header, durable_offset, durable_run_id};
 }
 
 RangeSet StreamSink::read(Offset offset, MutableByteView output) {
@@ -314,6 +329,8 @@ FrameSink::WriteResult StreamSink::trim_to_capacity(Offset end, Offset release_o
     result.is_unread = is_released && !lock;
     result.is_written = lock != nullptr;
     if (!result.is_written) break;
+    const bool is_read = keeps_unread || files.has_mark(files.get_read_mark_path(segment_end));
+    spool_.extend_gap(is_read ? Range{} : Range{segments[0].content_offset, segments[1].content_offset});
     spool_.trim(segment_end);
     files.remove_mark(files.get_read_mark_path(segment_end));
     result.trimmed = {0, segment_end};

@@ -34,11 +34,20 @@ class StreamSink final : public FrameSink {
   LogExtent get_extent(uint64_t entry_margin) const override;
   void finish_catch_up() override;
   void set_archive(bool is_archive) override { is_archive_ = is_archive; }
-  void request_skip(const FrameHeader& header) override;
+  void request_skip(const FrameHeader& header, uint64_t durable_offset, uint64_t durable_run_id) override;
+  void record_release(uint64_t content_offset, bool is_end) override;
+  Range get_gap() const override { return spool_.get_checkpoint().get_gap(); }
   bool has_damage_mark() override;
 
  private:
+  struct SkipRequest {
+    FrameHeader header;
+    uint64_t durable_offset = 0;
+    uint64_t durable_run_id = 0;
+  };
+
   StoredLog open_spool();
+  void apply_skip(const SkipRequest& skip);
   WriteResult write_ahead(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset);
   void verify_chain(ChainVerifier& chain, const FrameHeader& header);
   void write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces);
@@ -78,7 +87,7 @@ class StreamSink final : public FrameSink {
   Range last_frame_;
   uint64_t last_run_id_ = 0;  ///< Of last_frame_.
   bool is_catching_up_ = false;
-  std::optional<FrameHeader> requested_skip_;
+  std::optional<SkipRequest> requested_skip_;
 };
 
 }  // namespace treecast
