@@ -13,7 +13,18 @@ constexpr double kCatchUpHeadroom = 1.25;
 /// The backlog that storage has although it keeps up.
 constexpr uint64_t kStorageBatchSize = 8 * kMiB;
 /// The share of a limit that unicast may use although the group's data takes all of it.
-constexpr double kMinUnicastShare = 0.05;
+constexpr double kMinUnicastShare = 0.03;
+/// The group's data counts for at most this share of --catch-up-rate.
+constexpr double kMaxBackgroundGroupShare = 0.5;
+/// A stream's gap that waits for --max-site-rate slows the sender after this time.
+constexpr Duration kMaxCappedRepairTime = 1s;
+
+/// Goodput is bursty, so a member asks its neighbours while it is below this multiple of --min-rate.
+constexpr double kSurveyRateFactor = 2;
+/// A member that pulls this share of the sender's rate has no flood of multicast on its link.
+constexpr double kMaxFloodedShare = 0.75;
+/// Where leaving the group frees nothing, a member tolerates this loss of the group's packets.
+constexpr double kMaxFloodedLoss = 0.3;
 
 /// Requests reach this far beyond the stored prefix, and at least two frames. On a slow link, later bytes would compete
 /// with those that the prefix needs.
@@ -31,17 +42,20 @@ PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, Liste
       group_(context),
       window_(replica, context.reuse_map, context.get_announcement().run_size),
       progress_(compute_cycle_size(context.layout), context.get_announcement().group.kind != GroupKind::kNone,
-                context.is_stream()),
+                context.is_stream(), ProgressMonitor::OverloadPolicy::kLag),
       missing_(context, replica),
       losses_(context.layout.get_stripe_count()),
-      sample_time_(now) {}
+      sample_time_(now) {
+  if (!context.get_announcement().min_rate.is_zero()) survey_.emplace(context, missing_);
+}
 
 void PullFetcher::handle_message(const Message& message, TimePoint now) {
   if (!puller_) return;
   if (const auto* query = std::get_if<HoldingsQuery>(&message.body); query && context_.is_stream())
     peer_received_end_ = std::clamp(query->received_end, peer_received_end_, kMaxOffset);
   if (const auto* holdings = std::get_if<Holdings>(&message.body)) {
-    puller_->handle_holdings(*holdings, message.origin, now);
+    if (!survey_ || !survey_->handle_holdings(*holdings, message.origin, now))
+      puller_->handle_holdings(*holdings, message.origin, now);
   } else if (std::holds_alternative<Offer>(message.body) || std::holds_alternative<HoldingsQuery>(message.body)) {
     puller_->handle_unsolicited_message(message.origin, now);
   }
@@ -49,7 +63,9 @@ void PullFetcher::handle_message(const Message& message, TimePoint now) {
 
 void PullFetcher::set_packet_size(uint32_t packet_size, bool is_final) {
   packet_size_ = packet_size;
-  if (is_final) final_packet_size_ = packet_size;
+  // While the group's packets arrive, a new parent's lost probes are no reason to shrink them.
+  if (is_final && (get_group_stripes() == 0 || packet_size > final_packet_size_.value_or(0)))
+    final_packet_size_ = packet_size;
 }
 
 StripeRoute PullFetcher::get_route(Offset offset, Offset reuse_end) const {
@@ -88,6 +104,7 @@ bool PullFetcher::handle_data(const DataHeader& header, const Payload& payload, 
   if (!header.is_from_group) return false;
   context_.environment.counters.group_bytes_received += size;
   group_.handle_data(header, size, now);
+  has_received_group_data_ = true;
   losses_.advance_sent_end(context_.layout.get_stripe(header.offset), header.offset + size);
   const Range offsets = accept_range({header.offset, header.offset + size});
   if (offsets.empty()) return false;
@@ -125,6 +142,7 @@ void PullFetcher::poll(bool is_background, bool /*is_dormant*/, PollTimer& timer
   missing_.apply_skips();
   if (timer.now >= sample_time_ + kSampleInterval) {
     sample_progress(timer.now);
+    if (survey_) detect_own_limit(timer.now);
     move_live_cursor(timer.now);
   }
   if (context_.get_announcement().group.kind != GroupKind::kNone) poll_group(timer);
@@ -145,6 +163,9 @@ void PullFetcher::poll_group(PollTimer& timer) {
   group_.poll(status.backlog_size > max_backlog_size && status.spool_state == SpoolState::kWritable, timer.now);
   losses_.poll(missing_, get_known_end(timer.now), group_.get_reordering_delay(), timer);
   if (sample_time_ != timer.now) return;
+  has_missed_group_ = (status.is_open && group_.get_source_end() > get_live_window().end) ||
+                      (has_missed_group_ && context_.sender.rate.is_zero() &&
+                       !missing_.find_first({get_live_window().begin, group_.get_source_end()}).empty());
   for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
     if (const std::optional<MemberIndex> parent = get_parent(stripe))
       puller_->set_reception(stripe, group_.get_reception(stripe, *parent, timer.now));
@@ -157,10 +178,12 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   const uint32_t group_stripes = get_group_stripes();
   const Rate group_rate =
       context_.sender.rate * (static_cast<double>(std::popcount(group_stripes)) / context_.layout.get_stripe_count());
-  const auto subtract_group_rate = [&](Rate limit) {
+  const auto subtract_rate = [&](Rate limit, Rate used_rate) {
     return limit >= kUnlimitedRate ? kUnlimitedRate
-                                   : std::max(limit - group_rate, limit * (kMinUnicastShare + 2 * group_.get_loss()));
+                                   : std::max(limit - used_rate, limit * (kMinUnicastShare + 2 * group_.get_loss()));
   };
+  const auto subtract_group_rate = [&](Rate limit) { return subtract_rate(limit, group_rate); };
+  const Rate site_group_rate = is_lagging() && has_child_in_group_ ? context_.sender.rate : group_rate;
   // The caps count whole IP packets, and requests count payload.
   const uint32_t packet_size = std::min(announcement.max_packet_size, final_packet_size_.value_or(kMaxPacketSize));
   const double payload_share =
@@ -173,11 +196,11 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
                     .horizon = window_.get_live_window(horizon_size).end,
                     .known_end = get_known_end(timer.now),
-                    .group_stripes = group_stripes,
+                    .group_stripes = has_missed_group_ ? 0 : group_stripes,
                     .lost_ends = losses_.get_lost_ends(),
                     .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
                     .max_site_rate = announcement.max_site_rate < kUnlimitedRate
-                                         ? subtract_group_rate(announcement.max_site_rate * payload_share)
+                                         ? subtract_rate(announcement.max_site_rate * payload_share, site_group_rate)
                                          : kUnlimitedRate,
                     .is_backlogged = status.backlog_size > window_.get_size() / 8};
   CursorDemand backfill = live;
@@ -185,11 +208,14 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   backfill.horizon = window_.get_backfill_window(horizon_size).end;
   backfill.known_end = kMaxOffset;
   backfill.group_stripes = 0;
-  backfill.max_rate = subtract_group_rate(cap);
+  backfill.max_rate = std::max(subtract_group_rate(cap), is_background ? cap * (1 - kMaxBackgroundGroupShare) : Rate{});
   // The group has no congestion control for one member, so back-fill takes only what it leaves.
   if (!group_rate.is_zero()) {
-    backfill.max_rate = std::min({backfill.max_rate, progress_.get_spare_rate(),
-                                  std::max(subtract_group_rate(group_.get_estimate().rate), kProgressRate)});
+    const Rate spare_rate =
+        std::min(progress_.get_spare_rate(), std::max(subtract_group_rate(group_.get_estimate().rate), kProgressRate));
+    // A member that held itself below --min-rate would measure its own limit.
+    const Rate floor_rate = announcement.min_rate * kCatchUpHeadroom - group_rate * (1 - group_.get_loss());
+    backfill.max_rate = std::min(backfill.max_rate, std::max(spare_rate, floor_rate));
   }
   puller_->poll(live, backfill, timer);
 }
@@ -215,6 +241,13 @@ Offset PullFetcher::get_known_end(TimePoint now) const {
   return std::max(group_.get_sent_end(now), context_.is_active() ? received_end : kMaxOffset);
 }
 
+Offset PullFetcher::estimate_sent_end(TimePoint now) const {
+  if (context_.sender.tick > 0 || context_.get_announcement().group.kind == GroupKind::kNone)
+    return context_.sender.sent_end;
+  return std::max(group_.get_source_end(),
+                  puller_->get_live_cursor().get_lanes().front().find_held_end(Distance::kSender, now));
+}
+
 std::optional<MemberIndex> PullFetcher::get_parent(StripeIndex stripe) const {
   const Candidate* const parent =
       puller_ ? puller_->get_live_cursor().get_lanes()[stripe].get_router().get_parent() : nullptr;
@@ -231,7 +264,7 @@ RateEstimate PullFetcher::get_estimate() const {
   const double share = static_cast<double>(std::popcount(group_stripes)) / context_.layout.get_stripe_count();
   const Rate rate = is_partial ? network.rate * (1 / share) : network.rate;
   if (rate <= backlog.rate) return {rate, network.cause};
-  const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && is_slow();
+  const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && (progress_.is_slow() || is_slow());
   return {backlog.rate, is_own_path ? std::max(network.cause, RateLimitCause::kQueueing) : backlog.cause};
 }
 
@@ -246,25 +279,61 @@ uint32_t PullFetcher::get_group_packet_size() const {
   return std::max(is_lagging() ? kMaxPacketSize : final_packet_size_.value_or(packet_size_), kStandardPacketSize);
 }
 
-uint64_t PullFetcher::count_obtainable_bytes(const Cursor& cursor, Distance distance, TimePoint now) const {
+uint64_t PullFetcher::count_obtainable_bytes(const Cursor& cursor, TimePoint now) const {
   std::vector<uint64_t> sizes;
-  for (const Lane& lane : cursor.get_lanes())
+  for (const Lane& lane : cursor.get_lanes()) {
     sizes.push_back(
-        context_.reuse_map.count_transmitted({lane.get_needed_offset(), lane.find_held_end(distance, now)}));
+        context_.reuse_map.count_transmitted({lane.get_needed_offset(), lane.find_held_end(Distance::kSender, now)}));
+  }
   const auto median = sizes.begin() + std::ssize(sizes) / 2;
   std::ranges::nth_element(sizes, median);
   return *median;
 }
 
-Distance PullFetcher::find_reference_distance(TimePoint now) const {
-  Distance distance = Distance::kSender;
-  for (const Lane& lane : puller_->get_first_cursor().get_lanes()) {
-    for (const Candidate& candidate : lane.get_router().get_candidates()) {
-      if (candidate.is_usable(now) && candidate.get_distance() >= Distance::kRack)
-        distance = std::min(distance, candidate.get_distance());
-    }
+void PullFetcher::detect_own_limit(TimePoint now) {
+  const Cursor& cursor = puller_->get_first_cursor();
+  const Offset begin = cursor.get_window().begin;
+  const bool is_behind = missing_.find_first({begin, kMaxOffset}).begin < get_known_end(now);
+  if (is_behind && get_goodput() < context_.get_announcement().min_rate * kSurveyRateFactor)
+    survey_->send_queries(begin, now);
+  const NeighbourSurvey::Finding finding = survey_->evaluate_answers(begin, now);
+  is_offered_data_ = finding == NeighbourSurvey::Finding::kOffered;
+  const bool is_alone_and_behind = finding == NeighbourSurvey::Finding::kNoNeighbour &&
+                                   count_obtainable_bytes(cursor, now) > compute_cycle_size(context_.layout);
+  const bool is_storage_slow = progress_.is_slow() && progress_.get_backlog_limit().cause == RateLimitCause::kStorage;
+  if (is_alone_and_behind || progress_.is_overloaded() || backlog_.get_duration(now) > 0s || is_storage_slow)
+    slow_end_ = now + kRefreshInterval;
+}
+
+void PullFetcher::try_other_sources(TimePoint now) {
+  if (!puller_ || now < trial_time_ + context_.get_announcement().get_rate_window() / 4 ||
+      progress_.get_backlog_limit().cause == RateLimitCause::kStorage) {
+    return;
   }
-  return distance > Distance::kSite ? Distance::kSender : distance;
+  // A switch that floods multicast fills the link of a member that has left the group.
+  if (has_received_group_data_ && is_lagging() && get_goodput() < context_.sender.rate * kMaxFloodedShare) {
+    progress_.end_lagging();
+    has_retried_group_ = true;
+    trial_time_ = now;
+  }
+  // A single lane has no other to be compared with, and the narrow link may be its parent's upload.
+  const std::deque<Lane>& lanes = puller_->get_first_cursor().get_lanes();
+  Candidate* const parent = lanes.front().get_router().get_parent();
+  if (lanes.size() > 1 || !parent || !parent->holds(lanes.front().get_needed_offset(), now)) return;
+  parent->penalize(now);
+  parent->penalty_end += context_.get_announcement().get_rate_window();
+  trial_time_ = now;
+}
+
+bool PullFetcher::has_capped_gap(TimePoint now) const {
+  if (!context_.is_stream() || !puller_ || get_group_stripes() == 0) return false;
+  const uint64_t min_lag_size = context_.sender.rate.get_byte_count(kMaxCappedRepairTime);
+  return std::ranges::any_of(puller_->get_first_cursor().get_lanes(), [&](const Lane& lane) {
+    const Candidate* const parent = lane.get_router().get_parent();
+    const Offset offset = lane.get_needed_offset();
+    return parent && context_.is_behind_site_cap(parent->peer.get_node()) &&
+           offset + min_lag_size < get_known_end(now) && lane.find_held_end(Distance::kSite, now) == offset;
+  });
 }
 
 void PullFetcher::sample_progress(TimePoint now) {
@@ -286,17 +355,19 @@ void PullFetcher::sample_progress(TimePoint now) {
   const ReplicaStatus& status = replica_.get_status();
   const RangeSet& received = replica_.get_received();
   const ReuseMap& reuse_map = context_.reuse_map;
-  const Range outstanding{get_live_window().begin, std::max(context_.sender.sent_end, received.get_upper_bound())};
+  const Range outstanding{get_live_window().begin, std::max(estimate_sent_end(now), received.get_upper_bound())};
   const Range arrived{outstanding.begin, received.get_upper_bound()};
   const uint64_t transit_size = reuse_map.count_transmitted(outstanding.intersect({arrived.end, kMaxOffset}));
   const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 2);
   const uint32_t group_stripes = get_group_stripes();
   const bool was_lagging = is_lagging();
+  const bool is_group_preferred = has_retried_group_ && group_.get_loss() < kMaxFloodedLoss &&
+                                  get_goodput() >= context_.get_announcement().min_rate;
   const ProgressSample sample{
       .interval = now - std::exchange(sample_time_, now),
       .sender_rate = context_.sender.rate,
       .round_trip_time = min_round_trip_time,
-      .is_group_path_overloaded = group_.is_path_overloaded(),
+      .is_group_path_overloaded = group_.is_path_overloaded() && !is_group_preferred,
       .group_delay = group_.get_backlog_delay(now),
       .window_size = window_.get_size(),
       .arrived_size = std::exchange(arrived_size_, 0),
@@ -304,8 +375,7 @@ void PullFetcher::sample_progress(TimePoint now) {
       .missing_size = arrived.size() - received.count_values(arrived) + transit_size,
       .transit_size = transit_size,
       .queued_size = std::min(transit_size, reuse_map.count_transmitted({group_.get_sent_end(now), outstanding.end})),
-      .obtainable_size =
-          group_stripes == 0 ? std::min(count_obtainable_bytes(cursor, Distance::kSender, now), window_.get_size()) : 0,
+      .obtainable_size = group_stripes == 0 ? std::min(count_obtainable_bytes(cursor, now), window_.get_size()) : 0,
       .unstored_size = reuse_map.count_transmitted(
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
       .is_awaiting_local_job = status.is_awaiting_local_job};
@@ -317,13 +387,6 @@ void PullFetcher::sample_progress(TimePoint now) {
   backlog_.update(status.backlog_size > window_.get_size() / 2, now);
 
   const Cursor& first = puller_->get_first_cursor();
-  const uint64_t offered_size = count_obtainable_bytes(first, find_reference_distance(now), now);
-  const bool is_backfill_capped = status.live_range && !context_.sender.rate.is_zero() && group_stripes != 0;
-  const bool is_storage_slow = progress_.is_slow() && progress_.get_backlog_limit().cause == RateLimitCause::kStorage;
-  if ((offered_size > compute_cycle_size(context_.layout) && !is_backfill_capped) || progress_.is_overloaded() ||
-      backlog_.get_duration(now) > 0s || is_storage_slow) {
-    slow_end_ = now + kRefreshInterval;
-  }
   is_data_expired_ =
       std::ranges::any_of(first.get_lanes(), [&](const Lane& lane) { return lane.get_router().is_data_expired(now); });
   if (!is_lagging() || was_lagging) return;
@@ -336,10 +399,15 @@ void PullFetcher::sample_progress(TimePoint now) {
 void PullFetcher::move_live_cursor(TimePoint now) {
   const ReplicaStatus& status = replica_.get_status();
   const Offset frame_begin = group_.get_frame_begin(now);
-  if (get_group_stripes() == 0) {
+  const auto exceeds_quarter_window = [&](Range offsets) {
+    return context_.reuse_map.count_transmitted(offsets) > window_.get_size() / 4;
+  };
+  if (is_lagging() || !context_.is_active()) {
     if (status.live_range) replica_.set_live_cursor(std::nullopt);
-  } else if (progress_.needs_backfill() && status.is_open && status.backlog_size < window_.get_size() / 2 &&
-             context_.reuse_map.count_transmitted({get_live_window().begin, frame_begin}) > window_.get_size() / 4) {
+  } else if (get_group_stripes() != 0 && progress_.needs_backfill() && status.is_open &&
+             status.backlog_size < window_.get_size() / 2 &&
+             exceeds_quarter_window({get_live_window().begin, frame_begin}) &&
+             !exceeds_quarter_window({group_.get_source_end(), group_.get_sent_end(now)})) {
     context_.write_log(LogLevel::kInfo, "continuing at log offset {}, and back-filling from {}", frame_begin,
                        status.consumed_end);
     replica_.set_live_cursor(frame_begin);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/pull/loss_frontier.h"
+#include "protocol/pull/neighbour_survey.h"
 #include "protocol/pull/puller.h"
 #include "protocol/receiver/fetch_engine.h"
 #include "protocol/receiver/progress_monitor.h"
@@ -23,12 +24,16 @@ class PullFetcher final : public FetchEngine {
   void handle_message(const Message& message, TimePoint now);
   /// `packet_size` arrives on the binding that carries the reports. `is_final`: its probes have finished.
   void set_packet_size(uint32_t packet_size, bool is_final);
+  /// A member of this site that fetches from this one receives the group, whose data thus enters the site.
+  void set_child_in_group(bool has_child_in_group) { has_child_in_group_ = has_child_in_group; }
   /// Takes an authentic heartbeat of that binding.
   void handle_reply(const Heartbeat& reply, MemberIndex origin, TimePoint now) {
     group_.handle_reply(reply, origin, now);
   }
   /// See PullServer::RouteProvider.
   StripeRoute get_route(Offset offset, Offset reuse_end) const;
+  /// Call while the member risks a violation of --min-rate. Tries the sources that may be faster than the present ones.
+  void try_other_sources(TimePoint now);
 
   bool handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override;
   void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) override;
@@ -44,9 +49,10 @@ class PullFetcher final : public FetchEngine {
   bool has_small_path() const override;
   uint32_t get_group_packet_size() const override;
   bool is_data_expired() const override { return is_data_expired_ && needs_data(); }
-  bool is_slow() const override { return sample_time_ < slow_end_ && needs_data(); }
-  std::optional<Rate> get_backlogged_rate() const override { return progress_.get_backlogged_rate(); }
+  bool is_slow() const override { return (is_offered_data_ || sample_time_ < slow_end_) && needs_data(); }
+  std::optional<Rate> get_backlogged_rate() const override { return std::nullopt; }
   bool is_lagging() const override { return progress_.is_lagging() && needs_data(); }
+  bool has_capped_gap(TimePoint now) const override;
   uint64_t get_fetched_byte_count() const override { return fetched_byte_count_; }
 
  private:
@@ -56,11 +62,12 @@ class PullFetcher final : public FetchEngine {
   void handle_payload(Offset offset, const Payload& payload);
   uint32_t get_group_stripes() const;
   Offset get_known_end(TimePoint now) const;
+  /// The end of the sender's data, which a new member learns from its sources before any heartbeat arrives.
+  Offset estimate_sent_end(TimePoint now) const;
   void sample_progress(TimePoint now);
-  /// The median over the stripes of the missing bytes that nodes up to `distance` away hold, times the stripe count.
-  uint64_t count_obtainable_bytes(const Cursor& cursor, Distance distance, TimePoint now) const;
-  /// The smallest scope, but at least the rack, in which another node answers.
-  Distance find_reference_distance(TimePoint now) const;
+  /// The median over the stripes of the missing bytes that other nodes hold, times the stripe count.
+  uint64_t count_obtainable_bytes(const Cursor& cursor, TimePoint now) const;
+  void detect_own_limit(TimePoint now);
   void move_live_cursor(TimePoint now);
   void poll_group(PollTimer& timer);
   void poll_puller(bool is_background, PollTimer& timer);
@@ -73,11 +80,19 @@ class PullFetcher final : public FetchEngine {
   ProgressMonitor progress_;
   MissingBytes missing_;
   LossFrontier losses_;
-  std::optional<Puller> puller_;  ///< Unset if the member needs no data.
+  std::optional<NeighbourSurvey> survey_;  ///< Unset without --min-rate.
+  std::optional<Puller> puller_;           ///< Unset if the member needs no data.
   uint32_t packet_size_ = kMaxPacketSize;
   std::optional<uint32_t> final_packet_size_;  ///< Outlasts a change of the parent.
   bool is_group_oversized_ = false;
-  TimePoint slow_end_ = kInfinitePast;  ///< What peers offer is known only as of their latest answers.
+  bool has_received_group_data_ = false;
+  bool has_child_in_group_ = false;
+  /// The group has passed the live window, so the member's gaps are no losses that its neighbours hardly share.
+  bool has_missed_group_ = false;
+  bool is_offered_data_ = false;          ///< By a neighbour.
+  TimePoint slow_end_ = kInfinitePast;    ///< The other signs of an own limit are intermittent.
+  TimePoint trial_time_ = kInfinitePast;  ///< Of the latest try_other_sources() that took effect.
+  bool has_retried_group_ = false;
   bool is_data_expired_ = false;
   ConditionTimer backlog_;        ///< Bytes that wait for storage fill half of the window.
   Offset peer_received_end_ = 0;  ///< The highest HoldingsQuery::received_end of a stream.

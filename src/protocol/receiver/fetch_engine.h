@@ -35,6 +35,8 @@ class FetchEngine {
   /// See ProgressMonitor.
   virtual std::optional<Rate> get_backlogged_rate() const = 0;
   virtual bool is_lagging() const = 0;
+  /// See SubtreeStatistics::has_capped_gap.
+  virtual bool has_capped_gap(TimePoint now) const = 0;
   /// Bytes received in this generation.
   virtual uint64_t get_fetched_byte_count() const = 0;
 };

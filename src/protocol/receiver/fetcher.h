@@ -52,7 +52,7 @@ class Fetcher final : public FetchEngine {
     return !live_uplinks_.empty() && live_uplinks_[stripe].is_partitioned(now);
   }
   /// See SubtreeStatistics::has_capped_gap.
-  bool has_capped_gap(TimePoint now) const;
+  bool has_capped_gap(TimePoint now) const override;
   /// See ProgressMonitor. False while a shared link may be the limit.
   bool is_slow() const override {
     return (progress_.is_slow() || sample_time_ < slow_backfill_end_) && has_own_limit();

@@ -105,7 +105,10 @@ Duration GroupListener::get_backlog_delay(TimePoint now) const {
 }
 
 Offset GroupListener::find_read_offset(Offset announced, Offset Beacon::*field, TimePoint now) const {
-  if (received_stripes_ == 0 || get_backlog_delay(now) == 0s) return announced;
+  return received_stripes_ == 0 || get_backlog_delay(now) == 0s ? announced : find_max_offset(field);
+}
+
+Offset GroupListener::find_max_offset(Offset Beacon::*field) const {
   Offset offset = 0;
   for (const auto& [path_tag, source] : sources_) offset = std::clamp(source.beacon.*field, offset, kMaxOffset);
   return offset;

@@ -34,6 +34,8 @@ class GroupListener {
   Offset get_frame_begin(TimePoint now) const {
     return find_read_offset(context_.sender.frame_begin, &Beacon::frame_begin, now);
   }
+  /// The end of what the sources have sent. Gateways behind a narrow link trail the sender.
+  Offset get_source_end() const { return find_max_offset(&Beacon::sent_end); }
   bool is_receiving(StripeIndex stripe) const { return (received_stripes_ >> stripe & 1) != 0; }
   GroupReception get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const;
   /// True if the receiver has been a member for long enough to conclude that some stripe has no source that
@@ -64,6 +66,7 @@ class GroupListener {
     bool is_data_blocked = false;  ///< Beacons arrive and data does not, as on a path with a small MTU.
   };
 
+  Offset find_max_offset(Offset Beacon::*field) const;
   Offset find_read_offset(Offset announced, Offset Beacon::*field, TimePoint now) const;
   bool has_listened(TimePoint now) const;
   void update_stripes();

@@ -3,6 +3,8 @@
 #include <set>
 
 #include "protocol/head/aggregation.h"
+#include "protocol/pull/pull_fetcher.h"
+#include "protocol/receiver/fetcher.h"
 #include "protocol/stream/archives.h"
 
 namespace treecast {
@@ -26,6 +28,14 @@ Offset find_served_begin(const Replica& replica) {
   return status.retained_begin;
 }
 
+bool has_site_child_in_group(const TransferContext& context, const PullServer& server) {
+  return std::ranges::any_of(server.get_children(), [&](const auto& entry) {
+    const GroupReport& report = entry.second.group;
+    return (report.direct_stripes | report.indirect_stripes) != 0 &&
+           compute_distance(context, entry.first) <= Distance::kSite;
+  });
+}
+
 }  // namespace
 
 MemberSession::MemberSession(Environment& environment, const Inputs& inputs, TimePoint now)
@@ -43,6 +53,8 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       contact_time_(now) {
   replica_.set_archive(is_archive(context_, context_.self));
 }
+
+MemberSession::~MemberSession() = default;
 
 FetchEngine& MemberSession::create_fetcher(TimePoint now) {
   if (!context_.environment.connector) return *(push_fetcher_ = std::make_unique<Fetcher>(context_, replica_, now));
@@ -124,6 +136,8 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
   if (push_fetcher_)
     push_fetcher_->set_child_in_group(fetcher_.is_lagging() && parent_role_.head.has_child_in_group(timer.now));
+  if (pull_fetcher_)
+    pull_fetcher_->set_child_in_group(fetcher_.is_lagging() && has_site_child_in_group(context_, *parent_role_.server));
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   poll_gateways(timer);
   if (push_fetcher_) parent_role_.head.set_backfill_rate(push_fetcher_->get_spare_rate());
@@ -264,6 +278,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
       is_writable && (fetcher_.is_slow() || (push_fetcher_ && push_fetcher_->has_lossy_link(timer.now))),
       is_writable && push_fetcher_ && push_fetcher_->is_group_retry_undecided(timer.now), timer.now);
   if (rate_floor_.is_at_risk() && push_fetcher_) push_fetcher_->retry_group(timer.now);
+  if (rate_floor_.is_at_risk() && pull_fetcher_) pull_fetcher_->try_other_sources(timer.now);
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);
@@ -298,7 +313,7 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
-    summary.statistics->has_capped_gap = push_fetcher_ && push_fetcher_->has_capped_gap(now);
+    summary.statistics->has_capped_gap = fetcher_.has_capped_gap(now);
     summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
     if (const std::optional<Rate> rate = fetcher_.get_backlogged_rate())
       summary.statistics->backlogged_rates.push_back({*rate, 1, context_.self, estimate.cause});

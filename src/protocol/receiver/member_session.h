@@ -1,18 +1,21 @@
 #pragma once
 
 #include "protocol/head/parent_role.h"
-#include "protocol/pull/pull_fetcher.h"
 #include "protocol/receiver/claimant.h"
-#include "protocol/receiver/fetcher.h"
 #include "protocol/receiver/rate_floor_monitor.h"
 #include "protocol/receiver/reporter.h"
 #include "protocol/receiver/site_gateway.h"
 #include "protocol/receiver/tick_monitor.h"
 #include "protocol/receiver/transfer_snapshot.h"
+#include "protocol/receiver/uplink.h"
 #include "protocol/stream/late_joiner.h"
 #include "protocol/stream/stream_follower.h"
 
 namespace treecast {
+
+class FetchEngine;
+class Fetcher;
+class PullFetcher;
 
 /// One receiver's part in one generation of a transfer. Connects fetching, serving children and reporting.
 class MemberSession {
@@ -29,6 +32,7 @@ class MemberSession {
   };
 
   MemberSession(Environment& environment, const Inputs& inputs, TimePoint now);
+  ~MemberSession();
 
   /// Takes a verified announcement of the same generation and a later revision.
   void update_announcement(const Signed<Announcement>& announcement);

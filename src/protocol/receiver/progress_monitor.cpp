@@ -29,10 +29,11 @@ constexpr double kMaxBacklogDrainShare = 0.1;
 
 }  // namespace
 
-ProgressMonitor::ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream)
+ProgressMonitor::ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream, OverloadPolicy overload_policy)
     : cycle_size_(cycle_size),
       has_group_(has_group),
       is_stream_(is_stream),
+      overload_policy_(overload_policy),
       overload_(kSlowBacklog, 4),
       outage_time_(kMaxLag) {}
 
@@ -48,10 +49,11 @@ void ProgressMonitor::add_sample(const ProgressSample& sample) {
   const double progress_size =
       static_cast<double>(sample.arrived_size) + previous_unstored_size - static_cast<double>(unstored_size_);
 
+  const bool was_overloaded = is_overloaded();
   update_overload(sample);
   update_backlog_limit(sample, progress_size, target_size);
   update_slowness(sample);
-  update_deficit(sample, progress_size, target_size);
+  update_deficit(sample, progress_size, target_size, was_overloaded);
   update_backfill_need(sample, target_size);
 }
 
@@ -119,9 +121,10 @@ void ProgressMonitor::update_slowness(const ProgressSample& sample) {
   is_slow_head_ = is_slow_ && (is_slow_head_ || !keeps_pace || is_overloaded());
 }
 
-void ProgressMonitor::update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size) {
+void ProgressMonitor::update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size,
+                                     bool was_overloaded) {
   const bool stays_in_group =
-      is_overloaded() && !is_stream_ && peak_goodput_ > sample.sender_rate * kMinOverloadedShare;
+      is_skipping_overload() && !is_stream_ && peak_goodput_ > sample.sender_rate * kMinOverloadedShare;
   const bool is_paused = sample.is_awaiting_local_job && !sample.is_group_path_overloaded;
   if ((stays_in_group || is_paused) && !is_lagging_) {
     deficit_ = {};
@@ -132,8 +135,10 @@ void ProgressMonitor::update_deficit(const ProgressSample& sample, double progre
   } else if ((sample.arrived_size > 0 || sample.unstored_size > 0) && !sample.sender_rate.is_zero()) {
     const double progress_share =
         progress_size / static_cast<double>(sample.sender_rate.get_byte_count(sample.interval) + 1);
-    // A longer interval was a pause of this process.
-    const double lost_seconds = to_seconds(std::min(sample.interval, kHeartbeatInterval)) * (1 - progress_share);
+    // A longer interval was a pause of this process, unless it had an overload to work off.
+    const bool is_starved = overload_policy_ == OverloadPolicy::kLag && was_overloaded;
+    const double lost_seconds =
+        to_seconds(is_starved ? sample.interval : std::min(sample.interval, kHeartbeatInterval)) * (1 - progress_share);
     deficit_ += from_seconds(std::clamp(lost_seconds, -to_seconds(kTargetBacklog), to_seconds(kTargetBacklog)));
   }
   const bool starts_lagging = !is_lagging_ && (deficit_ >= kMaxLag || sample.is_group_path_overloaded);
@@ -154,8 +159,8 @@ void ProgressMonitor::update_backfill_need(const ProgressSample& sample, uint64_
   outage_time_ = is_lagging_ && has_group_ ? kMaxLag : std::min<Duration>(outage_time_, 1min);
   const uint64_t lost_size = Range{sample.queued_size, sample.missing_size}.size();
   const bool had_outage = has_missed_much && outage_time_ >= 2 * kTargetBacklog && !sample.sender_rate.is_zero();
-  needs_backfill_ =
-      (had_outage || is_overloaded()) && lost_size > target_size && !is_lagging_ && !sample.is_awaiting_local_job;
+  needs_backfill_ = (had_outage || is_skipping_overload()) && lost_size > target_size && !is_lagging_ &&
+                    !sample.is_awaiting_local_job;
 }
 
 }  // namespace treecast

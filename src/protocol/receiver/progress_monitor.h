@@ -27,8 +27,15 @@ struct ProgressSample {
 /// asks of the sender, whether it can follow the sender at all, and whether it is fit to be a parent.
 class ProgressMonitor {
  public:
+  /// What a member does if the group's packets arrive faster than its CPU or disk takes them.
+  enum class OverloadPolicy : uint8_t {
+    kBackfill,  ///< It skips ahead, and stays in a dataset's group.
+    kLag,
+  };
+
   /// `cycle_size` is one run of each stripe, by which the stripes are out of step in any case.
-  ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream);
+  ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream,
+                  OverloadPolicy overload_policy = OverloadPolicy::kBackfill);
 
   void add_sample(const ProgressSample& sample);
   /// Lets the member follow the sender again before it has gained the lost time. Failing at that is no relapse.
@@ -56,13 +63,15 @@ class ProgressMonitor {
  private:
   void update_backlog_limit(const ProgressSample& sample, double progress_size, uint64_t target_size);
   void update_overload(const ProgressSample& sample);
+  bool is_skipping_overload() const { return is_overloaded() && overload_policy_ == OverloadPolicy::kBackfill; }
   void update_slowness(const ProgressSample& sample);
-  void update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size);
+  void update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size, bool was_overloaded);
   void update_backfill_need(const ProgressSample& sample, uint64_t target_size);
 
   uint64_t cycle_size_;
   bool has_group_;
   bool is_stream_;
+  OverloadPolicy overload_policy_;
   LeakyTimer overload_;  ///< The time for which the group's socket has had a queue.
   Rate spare_rate_ = kUnlimitedRate;
   uint64_t unstored_size_ = 0;

@@ -50,6 +50,17 @@ void RateGovernor::apply_minority_limit(const std::vector<RateBucket>& rates) {
   if (rate < decision_.rate) decision_ = describe_bucket(bucket, rate);
 }
 
+void RateGovernor::spare_slow_members(const SubtreeStatistics& statistics, TimePoint now) {
+  const Announcement& announcement = context_.get_announcement();
+  const Rate rate = capacity_limiter_.limit_rate(std::max(announcement.min_rate, kLowestRate), decision_.rate,
+                                                 statistics.backlogged_rates, now);
+  if (const auto& bucket = capacity_limiter_.get_limiting_bucket(); bucket && rate < decision_.rate)
+    decision_ = describe_bucket(*bucket, rate);
+  // In an uncapped group, the minority is mostly hosts that have just paused, and the capacity limit covers the others.
+  if (is_rate_cap(decision_.cause) || announcement.group.kind == GroupKind::kNone)
+    apply_minority_limit(statistics.rates);
+}
+
 RateGovernor::Decision RateGovernor::describe_bucket(const RateBucket& bucket, Rate rate) const {
   const bool is_member = bucket.slowest_member < context_.get_member_count();
   return {rate, bucket.cause, is_member ? std::optional(bucket.slowest_member) : std::nullopt};
@@ -62,7 +73,7 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
     followed_ = describe_bucket(bucket, std::max(bucket.rate, kLowestRate));
   }
   decision_ = followed_;
-  apply_root_limits(now);
+  if (!context_.environment.connector) apply_root_limits(now);
 
   // The circuit breaker of RFC 8084: the floor yields to lasting heavy loss, and without feedback the rate is cut.
   const bool is_floor_lossy = followed_.cause == RateLimitCause::kLoss && followed_.rate < announcement.min_rate * 0.7;
@@ -87,13 +98,8 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   const RateLimitCause cap_cause =
       cap < announcement.max_rate ? RateLimitCause::kMaxSiteRate : RateLimitCause::kMaxRate;
   if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, cap_cause};
-  const Rate rate = capacity_limiter_.limit_rate(std::max(announcement.min_rate, kLowestRate), decision_.rate,
-                                                 statistics.backlogged_rates, now);
-  if (const auto& bucket = capacity_limiter_.get_limiting_bucket(); bucket && rate < decision_.rate)
-    decision_ = describe_bucket(*bucket, rate);
-  // In an uncapped group, the minority is mostly hosts that have just paused, and the capacity limit covers the others.
-  if (is_rate_cap(decision_.cause) || announcement.group.kind == GroupKind::kNone)
-    apply_minority_limit(statistics.rates);
+  // A member that pulls costs only its own time.
+  if (!context_.environment.connector) spare_slow_members(statistics, now);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
   decision_.max_rate = announcement.max_rate * payload_share + Rate{1};
 }

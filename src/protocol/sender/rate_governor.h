@@ -27,7 +27,9 @@ class RateGovernor {
   const Decision& get_decision() const { return decision_; }
 
  private:
+  /// These three apply to the push engine only.
   void apply_root_limits(TimePoint now);
+  void spare_slow_members(const SubtreeStatistics& statistics, TimePoint now);
   void apply_minority_limit(const std::vector<RateBucket>& rates);
   Decision describe_bucket(const RateBucket& bucket, Rate rate) const;
 

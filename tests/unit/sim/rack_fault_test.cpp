@@ -78,11 +78,11 @@ TEST(RackFault, RootsBehindASlowLinkDoNotSetTheRate) {
 }
 
 TEST(LossyLink, RateFloorEjectsOnlyAMemberWhoseOwnLinkIsLossy) {
-  for (const auto& [target, expected_count] : {std::pair{"node=2", 1}, {"site=1", 0}}) {
+  for (const auto& [target, expected_count] : {std::pair{"node=2:45%", 1}, {"site=1:35%", 0}, {"site=1:45%", 0}}) {
     for (const std::string_view data_path : {"relay", "multicast"}) {
       const Json result = run_scenario(parse_scenario(
           fmt::format("--racks 5/4 --batch-interval 1ms --site-rtt 2ms --data-path {} --size 60MB --max-rate 16mbit "
-                      "--min-rate 12mbit --time-limit 20s --fault 0s:input-loss:{}:35%",
+                      "--min-rate 12mbit --time-limit 20s --fault 0s:input-loss:{}",
                       data_path, target)));
       EXPECT_EQ(result["ejections"]["count"], expected_count) << target << ", " << data_path;
     }

@@ -72,8 +72,8 @@ void expect_large_packets_after_a_failure(const std::string& head, int failed_ro
       if (run != nullptr && run->header.is_from_group) sent_end = run->header.offset;
       if (sent_end < 15'000'000) return true;
       if (run != nullptr && run->header.is_from_group) min_payload_size = std::min(min_payload_size, run->payload_size);
-      const auto* probe =
-          run != nullptr ? nullptr : std::get_if<MtuProbe>(&std::get<Message>(transmission.content).body);
+      const auto* message = std::get_if<Message>(&transmission.content);
+      const auto* probe = message == nullptr ? nullptr : std::get_if<MtuProbe>(&message->body);
       // Drops the two large probes in the first `failed_round_count` rounds.
       return probe == nullptr || probe->packet_size <= kStandardPacketSize ||
              std::cmp_greater(++probe_counts[probe->child_token], 2 * failed_round_count);
@@ -87,7 +87,7 @@ void expect_large_packets_after_a_failure(const std::string& head, int failed_ro
 TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
   for (const int stripe_count : {8, 1}) {
     SCOPED_TRACE(stripe_count);
-    expect_large_packets_after_a_failure("node=1", kMaxMtuProbeCount / 2, stripe_count);
+    expect_large_packets_after_a_failure("root-head", kMaxMtuProbeCount / 2, stripe_count);
     expect_large_packets_after_a_failure("busiest-head", kMaxMtuProbeCount - 1, stripe_count);
   }
 }
