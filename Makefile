@@ -32,7 +32,7 @@ SANITIZED_SCENARIOS := uneven-directory-fanout receiver-restart-relay stream-sen
 
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
 .PHONY: check test-core update-durations build-fuzz
-.PHONY: build-tests test-unit test-process test-exclusive build-sanitize-address build-sanitize-thread
+.PHONY: build-tests test-unit test-process test-exclusive test-upgrade build-sanitize-address build-sanitize-thread
 .PHONY: fuzz package package-deb package-rpm package-tarball package-contents build-packages release-packages test-packages
 # Each target uses all JOBS cores.
 .NOTPARALLEL:
@@ -77,6 +77,10 @@ test-process: build-tests
 	{ $(call run_ctest,build,--tests-regex '$(LARGE_FLEET_TESTS)'); } >build/large-fleet.log 2>&1 & \
 	$(PARALLEL_PYTEST) -m 'not exclusive' --junitxml $(RESULT_DIRECTORY)/pytest-parallel.xml; \
 	pytest_status=$$?; wait $$!; ctest_status=$$?; cat build/large-fleet.log; exit $$((pytest_status || ctest_status))
+
+# Upgrades a running fleet, host by host, from the release EARLIER_BINARY to this build.
+test-upgrade: build test-packages
+	$(PYTHON) -m tools.upgrade $(or $(EARLIER_BINARY),$(error set EARLIER_BINARY to the previous release's treecast)) $(ARGS)
 
 test-exclusive: build-tests
 	$(PYTEST) -m exclusive

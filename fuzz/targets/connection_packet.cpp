@@ -12,6 +12,7 @@ class CheckingPath final : public PacketPath {
  public:
   Bytes get_hello() const override { return {}; }
   bool accept_hello(ByteView /*hello*/) override { return true; }
+  CapabilitySet get_capabilities() const override { return {}; }
   void send_control(const ConnectionPackets& packets) override {
     TREECAST_CHECK(packets.header.number == next_number_ && packets.compute_datagram_size() <= kMaxBatchByteCount);
     next_number_ += packets.count;

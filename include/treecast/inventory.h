@@ -69,6 +69,7 @@ struct MemberInventory {
   std::vector<DatasetInventory> retired_datasets;  ///< Those of which no version remains.
   std::optional<AuditStatus> audit;                ///< Unset before release 0.5.0.
   std::vector<KeyInventory> keys;                  ///< The sender keys that it accepts. Empty before release 0.5.0.
+  std::vector<std::string> capabilities;           ///< See docs/wire-format.md.
 };
 
 struct FleetInventory {

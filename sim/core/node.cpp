@@ -29,6 +29,7 @@ class Node::Path final : public PacketPath {
 
   Bytes get_hello() const override { return {}; }
   bool accept_hello(ByteView /*hello*/) override { return true; }
+  CapabilitySet get_capabilities() const override { return kSupportedCapabilities; }
   void send_control(const ConnectionPackets& packets) override {
     constexpr uint32_t kLinkOverhead = kEthernetHeaderSize + kIpAndUdpHeaderSize;
     auto transmission = std::make_shared<Transmission>();

@@ -1,14 +1,19 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/codec.h"
 
 namespace treecast {
 
-/// A feature that some releases of this wire version lack. The value is its bit's index, and is never reused. What
-/// release 0.5.0 can do needs no capability.
-enum class Capability : uint8_t {};
+/// A feature that a node of this wire version may lack. The value is its bit's index, and is never reused.
+/// docs/wire-format.md has the rules for adding one.
+enum class Capability : uint8_t {
+  kReuseMap,  ///< Skip messages replace the bytes that an earlier version has. Without it, every byte is sent.
+  kMaxValue = kReuseMap
+};
 
 struct CapabilitySet {
   uint64_t bits = 0;
@@ -22,7 +27,14 @@ struct CapabilitySet {
   void visit_fields(auto& visit) { visit(bits); }
 };
 
-constexpr CapabilitySet kSupportedCapabilities;
+constexpr CapabilitySet kSupportedCapabilities{(uint64_t{2} << static_cast<uint8_t>(Capability::kMaxValue)) - 1};
+
+/// kSupportedCapabilities without those in the environment variable TREECAST_DISABLED_CAPABILITIES, which makes a node
+/// behave like an earlier release (journal/upgrades.md). Throws UsageError, unless an earlier call has succeeded.
+CapabilitySet get_local_capabilities();
+/// `text` has names, separated by commas or spaces. Throws UsageError.
+CapabilitySet parse_capabilities(std::string_view text);
+std::vector<std::string> list_capability_names(CapabilitySet capabilities);
 
 /// The payload of both messages of a connection's handshake, in the encoding of base/tagged_codec.h.
 struct HandshakePayload {

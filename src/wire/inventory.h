@@ -66,9 +66,10 @@ struct Inventory {
   bool is_host_name = false;  ///< `member_name` was not configured; see ReceiverName.
   std::optional<InventoryAudit> audit;
   std::vector<InventoryKey> keys;
+  std::vector<std::string> capabilities;  ///< Names, because the requester may be of an earlier release.
 
   void visit_fields(auto& visit) {
-    visit(member_name, error, datasets, streams, retired_datasets, is_host_name, audit, keys);
+    visit(member_name, error, datasets, streams, retired_datasets, is_host_name, audit, keys, capabilities);
   }
 };
 

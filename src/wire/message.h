@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "wire/announcement.h"
+#include "wire/capabilities.h"
 #include "wire/connection_signal.h"
 #include "wire/data_packet.h"
 #include "wire/doctor_messages.h"
@@ -106,11 +107,13 @@ struct Request {
   /// ObjectReference::get_tag().
   uint64_t roster_tag = 0;
   uint64_t query_time_us = 0;  ///< In a stream's report binding, the child's clock. See QueryEcho.
+  CapabilitySet capabilities;  ///< In a report binding, the child's.
 
   void visit_fields(auto& visit) {
     visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
           path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, reuse_end, is_relay, role,
-          reception, is_group_policed, is_loss_limited, scope, missing, is_starved, roster_tag, query_time_us);
+          reception, is_group_policed, is_loss_limited, scope, missing, is_starved, roster_tag, query_time_us,
+          capabilities);
   }
 };
 

@@ -98,10 +98,11 @@ class Cluster:
         stdin: IO[bytes] | None = None,
         state_directory: Path | None = None,
         wrapper: Sequence[Argument] = (),
+        binary_path: Path | None = None,
     ) -> Sender:
         """Starts `treecast ARGUMENTS` with the cluster's sender options, which those in `arguments` override."""
         subcommand, *own_arguments = arguments
-        command = [*wrapper, *self.fabric.get_command_prefix(SENDER_NAME), get_binary_path(), subcommand]
+        command = [*wrapper, *self.fabric.get_command_prefix(SENDER_NAME), binary_path or get_binary_path(), subcommand]
         command += ["--roster", self.roster_path, "--key", self.key_directory / "sender.key", "--mtu", self.spec.mtu]
         command += ["--site", self.receivers[0].placement.site]
         command += [*self.fabric.sender_options, *self.spec.sender_options, *own_arguments]

@@ -66,6 +66,10 @@ class Receiver:
         self.process = Process([*wrapper, *self._command, *options], self._log_path)
         self.processes.append(self.process)
 
+    def set_binary(self, binary_path: Path) -> None:
+        """Applies from the next start on."""
+        self._command[self._command.index("receive") - 1] = binary_path
+
     def wait_until_ready(self) -> None:
         wait_until(lambda: self.get_status() or not self.is_running(), f"{self.name} is ready")
         self.process.check_running()

@@ -44,6 +44,9 @@ class FallbackConnector::RacingConnection final : public Connection {
   ConnectionState get_state() const override {
     return selected_ ? selected_->get_state() : ConnectionState::kConnecting;
   }
+  CapabilitySet get_capabilities() const override {
+    return selected_ ? selected_->get_capabilities() : CapabilitySet();
+  }
   void send_record(Record record) override {
     if (selected_) return selected_->send_record(std::move(record));
     early_records_.push_back(std::move(record));

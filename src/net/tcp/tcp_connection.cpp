@@ -96,6 +96,7 @@ TcpConnection::~TcpConnection() {
 }
 
 void TcpConnection::start_stream(TcpSession session) {
+  capabilities_ = session.parameters.capabilities;
   stream_ = std::make_shared<RecordStream>(std::move(session), pool_.loop_);
   for (Record& record : early_records_) stream_->queue_record(std::move(record));
   start_io(pool_.loop_);

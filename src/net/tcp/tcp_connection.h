@@ -63,6 +63,7 @@ class TcpConnection final : public Connection {
   ~TcpConnection() override;
 
   ConnectionState get_state() const override;
+  CapabilitySet get_capabilities() const override { return capabilities_; }
   void send_record(Record record) override;
   bool is_writable() const override;
   std::optional<Record> receive_record() override;
@@ -77,6 +78,7 @@ class TcpConnection final : public Connection {
 
   TcpConnectionPool& pool_;
   ClusterKey cluster_key_;
+  CapabilitySet capabilities_;
   std::unique_ptr<TcpHandshake> handshake_;  ///< Set while connecting.
   std::vector<Record> early_records_;        ///< Queued while connecting.
   size_t early_size_ = 0;

@@ -30,7 +30,7 @@ TcpHandshake::TcpHandshake(EventLoop& loop, std::unique_ptr<TcpSocket> socket, c
       completion_(std::move(completion)),
       session_{.socket = std::move(socket),
                .cluster_key = key,
-               .parameters = {kSupportedCapabilities, service.channel.id, service.session_tag}} {
+               .parameters = {get_local_capabilities(), service.channel.id, service.session_tag}} {
   loop_.watch_descriptor(session_.socket->get_descriptor(), [this] { handle_event(); });
   loop_.set_descriptor_interest(session_.socket->get_descriptor(), false, true);
 }
@@ -86,9 +86,9 @@ TcpHandshake::Stage TcpHandshake::handle_request(ByteView message) {
     if (!dscp) return Stage::kFailed;
     session_.cluster_key = key;
     session_.parameters = *request;
-    session_.parameters.capabilities = kSupportedCapabilities.intersect(request->capabilities);
+    session_.parameters.capabilities = get_local_capabilities().intersect(request->capabilities);
     session_.socket->set_dscp(*dscp);
-    if (!send_message({kSupportedCapabilities})) return Stage::kFailed;
+    if (!send_message({get_local_capabilities()})) return Stage::kFailed;
     session_.secrets = handshake_->derive_session_secrets();
     return Stage::kAwaitingProof;
   }
@@ -99,7 +99,7 @@ TcpHandshake::Stage TcpHandshake::handle_reply(ByteView message) {
   const std::optional<Bytes> payload = handshake_->read_message(message);
   const std::optional<HandshakePayload> reply = payload ? decode_tagged<HandshakePayload>(*payload) : std::nullopt;
   if (!reply) return Stage::kFailed;
-  session_.parameters.capabilities = kSupportedCapabilities.intersect(reply->capabilities);
+  session_.parameters.capabilities = get_local_capabilities().intersect(reply->capabilities);
   session_.secrets = handshake_->derive_session_secrets();
   GcmTag proof{};
   SessionCipher(session_.secrets.send_secret).seal_in_place(0, {}, proof);

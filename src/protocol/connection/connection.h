@@ -9,6 +9,7 @@
 
 #include "base/payload.h"
 #include "wire/announcement.h"
+#include "wire/capabilities.h"
 
 namespace treecast {
 
@@ -34,6 +35,8 @@ class Connection {
   virtual ~Connection() = default;
 
   virtual ConnectionState get_state() const = 0;
+  /// Those that both ends have. Empty until the connection has opened.
+  virtual CapabilitySet get_capabilities() const = 0;
   /// Queues `record` in any state, and whether or not is_writable(). Sends it once the protocol's poll has returned.
   virtual void send_record(Record record) = 0;
   /// True while the queue is too short to keep the path busy. A queued record cannot be withdrawn or overtaken, so the

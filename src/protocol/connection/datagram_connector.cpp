@@ -52,6 +52,7 @@ class DatagramConnector::Handle final : public Connection {
     if (entry_.phase == Phase::kOpen) return ConnectionState::kOpen;
     return entry_.phase == Phase::kClosed ? ConnectionState::kClosed : ConnectionState::kConnecting;
   }
+  CapabilitySet get_capabilities() const override { return entry_.path->get_capabilities(); }
   void send_record(Record record) override {
     if (entry_.phase != Phase::kClosed) session_.send_record(std::move(record));
     entry_.wake();

@@ -2,6 +2,7 @@
 
 #include "protocol/connection/packet.h"
 #include "protocol/transport.h"
+#include "wire/capabilities.h"
 
 namespace treecast {
 
@@ -14,6 +15,8 @@ class PacketPath {
   virtual Bytes get_hello() const = 0;
   /// Derives the keys. Returns false if `hello` is invalid.
   [[nodiscard]] virtual bool accept_hello(ByteView hello) = 0;
+  /// Those that both ends have. Empty before accept_hello().
+  virtual CapabilitySet get_capabilities() const = 0;
   /// Sends a single packet, even while send_data() fails.
   virtual void send_control(const ConnectionPackets& packet) = 0;
   /// Returns false, having sent nothing, under back-pressure. The event loop polls again once that has ended.

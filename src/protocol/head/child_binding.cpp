@@ -103,6 +103,8 @@ void ChildBinding::read_ahead(const ServedLog& log, Range offsets) {
 }
 
 void ChildBinding::send_skips() {
+  const CapabilitySet capabilities = get_local_capabilities().intersect(request_.capabilities);
+  if (request_.role == BindingRole::kReport && !capabilities.contains(Capability::kReuseMap)) return;
   while (skip_end_ < context_->reuse_map.get_end() && skip_range_count_ < kMaxSkipRangesPerRequest) {
     Skip skip = context_->reuse_map.build_skip(skip_end_, compute_list_capacity(request_.packet_size));
     skip_end_ = skip.ranges.get_upper_bound();

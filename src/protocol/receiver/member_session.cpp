@@ -225,6 +225,8 @@ void MemberSession::handle_admission(const Admission& admission) {
 }
 
 void MemberSession::handle_skip(const Skip& skip) {
+  // A group cannot negotiate. This member then fetches the skipped bytes like lost ones.
+  if (!get_local_capabilities().contains(Capability::kReuseMap)) return;
   if (context_.is_stream() || !context_.reuse_map.apply_skip(skip)) return;
   for (const auto& [stripe, gateway] : gateways_) gateway.forward_skip(skip);
 }

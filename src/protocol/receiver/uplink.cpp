@@ -389,7 +389,8 @@ uint32_t Uplink::send_request(const ScheduledRequest& scheduled, TimePoint now) 
                   .reception = demand_.reception,
                   .is_group_policed = demand_.group_loss > 2 * binding_.get_monitor().get_loss() + 0.01,
                   .is_loss_limited = estimator_.get_estimate().cause == RateLimitCause::kLoss,
-                  .is_starved = selector_.is_starved(now)};
+                  .is_starved = selector_.is_starved(now),
+                  .capabilities = role_ == BindingRole::kReport ? get_local_capabilities() : CapabilitySet()};
   if (context_.is_behind_site_cap(binding_.get_parent())) request.rate = std::min(request.rate, compute_site_share());
   const size_t capacity = compute_list_capacity(binding_.get_packet_size());
   const bool is_bound = binding_.get_state() == ParentBinding::State::kBound;

@@ -161,6 +161,7 @@ bool Transmitter::send_next(const RateGovernor::Decision& decision, uint32_t min
 void Transmitter::extend_reuse_map() {
   ReuseMap& reuse_map = context_.reuse_map;
   Range range{0, std::exchange(mapped_end_, source_.get_status().produced_end)};
+  if (!get_local_capabilities().contains(Capability::kReuseMap)) return;
   while (!(range = source_.get_reusable().find_first_overlap({range.end, mapped_end_})).empty())
     reuse_map.append_range(range);
   for (Offset& end = context_.sender.reuse_end; end < reuse_map.get_end();) {

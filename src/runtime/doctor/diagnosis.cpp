@@ -3,15 +3,18 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
+#include "crypto/datagram.h"
 #include "net/udp_socket.h"
 #include "protocol/receiver/receiver_name.h"
+#include "wire/release.h"
 
 namespace treecast {
 namespace {
 
-void check_version(const std::string& version, const DoctorRequirements& requirements, MemberDiagnosis& diagnosis) {
+void check_version(const std::string& version, uint8_t wire_version, const DoctorRequirements& requirements,
+                   MemberDiagnosis& diagnosis) {
   diagnosis.software_version = version;
-  if (version == requirements.software_version) return;
+  if (wire_version == kWireVersion && are_adjacent_releases(version, requirements.software_version)) return;
   diagnosis.findings.push_back(
       {"wrong_version", fmt::format("runs {}, the sender runs {}", version, requirements.software_version)});
 }
@@ -20,7 +23,7 @@ void check_identity(const DoctorReply& reply, const DoctorRequirements& requirem
   if (!ReceiverName(reply.name, reply.is_host_name).may_match(NameHash::compute(diagnosis.name))) {
     diagnosis.findings.push_back({"wrong_name", fmt::format("{} answers as \"{}\"", diagnosis.address, reply.name)});
   }
-  check_version(reply.software_version, requirements, diagnosis);
+  check_version(reply.software_version, kWireVersion, requirements, diagnosis);
 }
 
 void check_network(const MemberObservation& observation, uint32_t packet_size, MemberDiagnosis& diagnosis) {
@@ -109,8 +112,8 @@ MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const D
   }
   const MemberObservation& observation = session.get_observation(index);
   if (observation.is_unreachable) {
-    if (causes.software_versions.contains(index))
-      check_version(causes.software_versions.at(index), requirements, diagnosis);
+    if (const auto release = causes.releases.find(index); release != causes.releases.end())
+      check_version(release->second.software_version, release->second.wire_version, requirements, diagnosis);
     if (diagnosis.findings.empty()) diagnosis.findings.push_back(explain_silence(member, observation, causes));
     return diagnosis;
   }

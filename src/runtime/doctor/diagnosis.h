@@ -2,6 +2,7 @@
 
 #include "protocol/doctor/doctor_session.h"
 #include "treecast/doctor.h"
+#include "wire/inventory.h"
 
 namespace treecast {
 
@@ -15,7 +16,7 @@ struct DoctorRequirements {
 
 /// What explains the silence of members.
 struct SilenceCauses {
-  std::map<MemberIndex, std::string> software_versions;  ///< From the inventory exchange.
+  std::map<MemberIndex, InventoryReply> releases;
   std::map<Address, std::string> send_errors;
   std::optional<std::string> network_failure;
 };

@@ -49,8 +49,7 @@ class FleetProber final : private PacketSink {
   }
   void handle_inventory_message(const InventoryMessage& message, const Address&, size_t, TimePoint) override {
     const auto* reply = std::get_if<InventoryReply>(&message.body);
-    if (reply != nullptr && message.query_id == run_id_)
-      causes_.software_versions[message.member] = reply->software_version;
+    if (reply != nullptr && message.query_id == run_id_) causes_.releases[message.member] = *reply;
   }
   void handle_send_error(const Address& destination, const std::string& reason) override {
     causes_.send_errors[destination] = reason;

@@ -90,6 +90,7 @@ MemberInventory convert_result(const Roster& roster, MemberIndex index, const In
   std::ranges::transform(inventory.retired_datasets, std::back_inserter(output.retired_datasets), convert_dataset);
   if (const auto& audit = inventory.audit)
     output.audit = {audit->state, audit->finished_at_s, audit->due_at_s, audit->damage_count};
+  output.capabilities = inventory.capabilities;
   for (const InventoryKey& key : inventory.keys)
     output.keys.push_back({format_digest(key.public_key), key.scope_patterns});
   for (const InventoryEntry& stream : inventory.streams) {

@@ -31,19 +31,21 @@ class DatagramConnections::Path final : public PacketPath {
 
   bool accept_hello(ByteView hello) override {
     if (initiator_) {
-      if (initiator_->read_message(hello)) sealer_.emplace(initiator_->derive_session_secrets());
+      if (read_hello(*initiator_, hello)) sealer_.emplace(initiator_->derive_session_secrets());
       initiator_.reset();
       return sealer_.has_value();
     }
     for (const ClusterKey& key : owner_.key_ring_.get_cluster_keys()) {
       Handshake responder(HandshakeRole::kResponder, key, as_bytes(kPrologue));
-      if (!responder.read_message(hello)) continue;
+      if (!read_hello(responder, hello)) continue;
       write_hello(responder);
       sealer_.emplace(responder.derive_session_secrets());
       return true;
     }
     return false;
   }
+
+  CapabilitySet get_capabilities() const override { return capabilities_; }
 
   void send_control(const ConnectionPackets& packet) override {
     owner_.control_datagram_.resize(packet.compute_datagram_size());
@@ -68,8 +70,15 @@ class DatagramConnections::Path final : public PacketPath {
   PacketSealer* get_sealer() { return sealer_ ? &*sealer_ : nullptr; }
 
  private:
+  bool read_hello(Handshake& handshake, ByteView hello) {
+    const std::optional<Bytes> bytes = handshake.read_message(hello);
+    const std::optional<HandshakePayload> payload = bytes ? decode_tagged<HandshakePayload>(*bytes) : std::nullopt;
+    if (payload) capabilities_ = get_local_capabilities().intersect(payload->capabilities);
+    return payload.has_value();
+  }
+
   void write_hello(Handshake& handshake) {
-    hello_ = handshake.write_message(encode_tagged(HandshakePayload{kSupportedCapabilities}));
+    hello_ = handshake.write_message(encode_tagged(HandshakePayload{get_local_capabilities()}));
   }
 
   void seal_packets(const ConnectionPackets& packets, MutableByteView output) {
@@ -82,6 +91,7 @@ class DatagramConnections::Path final : public PacketPath {
   ConnectionId id_;
   std::optional<Handshake> initiator_;
   Bytes hello_;
+  CapabilitySet capabilities_;
   std::optional<PacketSealer> sealer_;
 };
 

@@ -37,6 +37,9 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
       environment_{transport_, generate_random<uint64_t>, write_protocol_log} {
   if (const std::optional<std::string> warning = get_socket_buffer_warning())
     write_log(LogSeverity::kWarning, *warning);
+  if (const CapabilitySet disabled{kSupportedCapabilities.bits & ~get_local_capabilities().bits}; disabled.bits != 0)
+    write_log(LogSeverity::kInfo,
+              fmt::format("disabled capabilities: {}", fmt::join(list_capability_names(disabled), ", ")));
   if (!is_pull_engine_selected()) return;
   connections_ = std::make_unique<DatagramConnections>(endpoint_, transport_, key_ring_, counters_);
   environment_.connector = &connections_->get_connector();

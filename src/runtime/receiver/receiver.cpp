@@ -32,6 +32,7 @@
 #include "storage/replica/disk_replica_store.h"
 #include "treecast/data_directory.h"
 #include "treecast/version.h"
+#include "wire/capabilities.h"
 
 namespace treecast {
 namespace {
@@ -216,12 +217,13 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   void collect_inventory(const std::string& name, const InventoryResponder::Callback& callback) {
-    const auto add_keys = [this, callback](Inventory inventory) {
+    const auto complete_inventory = [this, callback](Inventory inventory) {
       for (const ScopedKey& key : runtime_.get_key_ring().get_verifier().list_keys())
         inventory.keys.push_back({key.public_key, key.scope.patterns});
+      inventory.capabilities = list_capability_names(get_local_capabilities());
       callback(inventory);
     };
-    inventory_collector_.collect_inventory(get_transfer_statuses(TimePoint::clock::now()), name, add_keys);
+    inventory_collector_.collect_inventory(get_transfer_statuses(TimePoint::clock::now()), name, complete_inventory);
   }
 
   TimePoint poll(TimePoint now) {

@@ -19,6 +19,7 @@ class FakeConnection final : public Connection {
   ~FakeConnection() override { attempt_.is_destroyed = true; }
 
   ConnectionState get_state() const override { return attempt_.state; }
+  CapabilitySet get_capabilities() const override { return {}; }
   void send_record(Record) override { ++attempt_.record_count; }
   bool is_writable() const override { return true; }
   std::optional<Record> receive_record() override { return std::nullopt; }

@@ -14,7 +14,9 @@ TEST(MessageSizeTest, ScalarFieldsOfATerabyteLogLeaveTheListCapacity) {
   Report report;
   FieldFiller{uint64_t{1} << 40}(request, report);
   request.missing = {};
-  request.query_time_us = 0;  // Only a report binding sets it, and that has no missing ranges.
+  // Only a report binding sets these, and that has no missing ranges.
+  request.query_time_us = 0;
+  request.capabilities = {};
   report.summary = {};
   for (const MessageBody& body : {MessageBody(request), MessageBody(report)}) {
     EXPECT_LE(compute_ipv6_packet_size(body) + compute_list_capacity(1280), 1280U);

@@ -1,0 +1,1 @@
+"""Checks that a fleet keeps working while it is upgraded host by host."""
