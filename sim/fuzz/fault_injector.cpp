@@ -65,6 +65,15 @@ void FaultInjector::schedule_host_losses(uint32_t loss_count, Duration period) {
   }
 }
 
+void FaultInjector::schedule_leader_losses(uint32_t loss_count, Duration period) {
+  for (uint32_t index = 0; index < loss_count; ++index) {
+    actions_.emplace(TimePoint(from_seconds(to_seconds(period) * random_.draw_fraction())), [this] {
+      end_time_ = world_.get_time() + random_.draw_duration(3s, 20s);
+      actions_.emplace(end_time_, random_.draw_boolean(0.4) ? crash_sender() : suspend_sender());
+    });
+  }
+}
+
 void FaultInjector::schedule_outages(uint32_t outage_count) {
   const Range members = draw_receivers();
   TimePoint end_time;
@@ -443,6 +452,9 @@ Domain& FaultInjector::draw_domain() {
 }
 
 Workload& FaultInjector::draw_workload() {
+  for (const auto& workload : world_.get_workloads()) {
+    if (workload->is_leader() && random_.draw_boolean(0.7)) return *workload;
+  }
   return *world_.get_workloads()[random_.draw_integer(0, world_.get_workloads().size() - 1)];
 }
 

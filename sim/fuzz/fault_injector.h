@@ -21,6 +21,8 @@ class FaultInjector {
   void run_permanent_rack_fault(Duration period);
   /// Adds to the next run_faults(): each of these times a receiver is reimaged, or a stream's sender destroyed.
   void schedule_host_losses(uint32_t loss_count, Duration period);
+  /// Adds to the next run_faults(): each of these times a sender, usually the leader, crashes, pauses or is cut off.
+  void schedule_leader_losses(uint32_t loss_count, Duration period);
   /// Makes run_faults() also stop or isolate one set of receivers repeatedly, for long enough to leave holes in their
   /// logs.
   void schedule_outages(uint32_t outage_count);

@@ -24,6 +24,8 @@ constexpr uint64_t kRosterChangeRemainder = 1;
 constexpr uint64_t kLongTransferRemainder = 2;
 /// The seeds with this remainder run a second world, in which a rack fails until the verdict.
 constexpr uint64_t kRackFaultRemainder = 3;
+/// The multiples of this number also run a world with standby senders.
+constexpr uint64_t kStandbySeedInterval = 5;
 constexpr unsigned kSeedTimeoutSeconds = 300;
 
 void check_survivor_stalls(World& world) {
@@ -111,6 +113,27 @@ void run_rack_fault(WorldOptions options, Random& random) {
   check_survivor_stalls(world);
 }
 
+/// The transfer outlasts several losses of its leader.
+void run_standbys(WorldOptions options, uint64_t seed) {
+  constexpr Duration kDuration = 25s;
+  Random random(seed + (uint64_t{1} << 63));  // Keeps the seed's other worlds independent of this one.
+  const uint64_t size = random.draw_integer(40'000, 120'000);
+  options.has_standbys = true;
+  options.cluster.receiver_count = std::clamp(options.cluster.receiver_count, 3U, 12U);
+  options.policy.max_ejected_count = options.cluster.receiver_count / 2;
+  options.dataset_size = size;
+  options.stream_size = random.draw_boolean(0.7) ? size : 0;
+  options.stream_rate = Rate::from_bytes(size, kDuration);
+  options.stream_spool_size = 16 * kMiB;
+  options.announcement.max_rate = options.stream_size > 0 ? kUnlimitedRate : Rate::from_bytes(size, kDuration / 3);
+  options.announcement.min_rate = {};
+  World world(options);
+  FaultInjector injector(world, random, false);
+  injector.schedule_leader_losses(random.draw_integer(1, 4), options.stream_size > 0 ? kDuration : kDuration / 2);
+  injector.run_faults(random.draw_integer(0, 6), kDuration);
+  world.run_to_completion();
+}
+
 void check_no_send_failed(World& world) {
   for (const auto& workload : world.get_workloads()) {
     if (!workload->get_failures().empty())
@@ -148,6 +171,10 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
     fmt::print(stderr, "{}\n", describe_options(options));
   }
 
+  if (seed % kStandbySeedInterval == 0 || seed_options.runs_only_standbys) {
+    if (!seed_options.runs_only_operator) run_standbys(options, seed);
+    if (seed_options.runs_only_standbys) return {};
+  }
   Random operator_random(~seed);
   run_random_operator(options, operator_random);
   if (seed_options.runs_only_operator) return {};

@@ -13,6 +13,7 @@ struct SeedOptions {
   bool uses_basic_faults = false;                        ///< See WorldOptions.
   bool runs_only_operator = false;                       ///< Skips the worlds that follow the operator's.
   std::function<void(std::string_view)> fault_observer;  ///< See WorldOptions.
+  bool runs_only_standbys = false;                       ///< Runs that world for every seed, and no other.
 };
 
 /// Runs the world and the faults that `seed` selects, then demands completion. Throws Violation.

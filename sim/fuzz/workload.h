@@ -46,6 +46,8 @@ class Workload : public DiskReader {
   std::string describe_missing_notice() const;
 
   Machine& get_sender_machine() { return sender_; }
+  /// True while this host runs the transfer for its standbys.
+  virtual bool is_leader() const { return false; }
   /// Replaces the sender with one that has no state, if the workload supports that.
   virtual void destroy_sender() {}
   /// True if a majority follows the running sender, which has the latest key.

@@ -3,6 +3,7 @@
 #include "sim/fuzz/dataset_workload.h"
 #include "sim/fuzz/disk_receiver.h"
 #include "sim/fuzz/rival_workload.h"
+#include "sim/fuzz/standby_workload.h"
 #include "sim/fuzz/stream_workload.h"
 #include "sim/fuzz/violation.h"
 
@@ -13,8 +14,9 @@ namespace {
 constexpr Duration kCompletionTimeout = 180s;
 constexpr Duration kCompletionCheckInterval = 200ms;
 
-ClusterOptions complete_cluster_options(ClusterOptions options) {
-  options.sender_count = 4;
+ClusterOptions complete_cluster_options(const WorldOptions& world) {
+  ClusterOptions options = world.cluster;
+  options.sender_count = world.has_standbys ? 2 * StandbyWorkload::kHostCount : 4;
   options.node.has_real_payloads = true;
   return options;
 }
@@ -22,13 +24,19 @@ ClusterOptions complete_cluster_options(ClusterOptions options) {
 }  // namespace
 
 World::World(const WorldOptions& options)
-    : options_(options), random_(~options.cluster.seed), cluster_(complete_cluster_options(options.cluster)) {
+    : options_(options), random_(~options.cluster.seed), cluster_(complete_cluster_options(options)) {
   for (MemberIndex member = 0; member < cluster_.get_receiver_count(); ++member) {
     receivers_.emplace_back(cluster_.get_node(member), options.max_job_latency);
   }
   const WorkloadContext context{options_, cluster_, receivers_, random_, label_checker_, have_faults_ended_};
   if (options.has_rival_senders) {
     for (const uint32_t index : {0, 1}) workloads_.push_back(std::make_unique<RivalWorkload>(context, index));
+    return;
+  }
+  if (options.has_standbys) {
+    const auto fleet = std::make_shared<StandbyFleet>(context);
+    for (uint32_t index = 0; index < StandbyWorkload::kHostCount; ++index)
+      workloads_.push_back(std::make_unique<StandbyWorkload>(context, index, fleet));
     return;
   }
   if (options.version_count > 0) workloads_.push_back(std::make_unique<DatasetWorkload>(context));

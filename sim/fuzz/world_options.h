@@ -22,6 +22,7 @@ struct WorldOptions {
   bool cancels_abandoned_version = false;  ///< Cancels that version instead of killing its sender.
   bool has_generated_labels = false;
   bool has_rival_senders = false;  ///< Two RivalWorkloads replace the dataset and the stream.
+  bool has_standbys = false;       ///< StandbyWorkloads send the stream, or else one version of the dataset.
 
   uint64_t stream_size = 0;  ///< 0 for no stream.
   Rate stream_rate = Rate::from_mbit(0.25);

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/send_runner.h"
+#include "cli/sender_options.h"
 #include "cli/signal_handler.h"
 #include "treecast/logging.h"
 
@@ -64,6 +65,7 @@ void add_send_command(CLI::App& application) {
                    "Also admit the users whom only a parent directory of the source denies");
   command.add_flag("--no-file-digests", input->omits_file_digests,
                    "Omit each file's SHA-256 from the report, which saves CPU time; copies are verified as before");
+  add_standby_option(command, input->is_standby);
   const std::shared_ptr<const SenderOptions> options = add_send_action(
       command, [input](Sender& sender) { return sender.send_dataset(*input); }, /*has_selectors=*/true);
   command

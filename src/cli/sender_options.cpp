@@ -91,6 +91,11 @@ void add_sender_options(CLI::App& command, SenderOptions& options) {
   command.option_defaults()->group(default_group);
 }
 
+void add_standby_option(CLI::App& command, bool& is_standby) {
+  command.add_flag("--standby,!--no-standby", is_standby,
+                   "Several hosts run this command; one leads, and another takes over if it is lost");
+}
+
 void add_send_reference_options(CLI::App& command, SendReference& send) {
   command.add_option("NAME", send.name, "The dataset or stream")->required()->type_name("");
   add_state_directory_option(command, send.state_directory);

@@ -153,6 +153,10 @@ std::string format_status_text(const ReceiverStatus& status) {
 }
 
 std::string format_result_line(const SendReport& report) {
+  if (report.leader) {
+    return fmt::format("{}: {}, by the leader at {}, whose report lists the members\n", to_string(report.result),
+                       format_title(report.kind, report.dataset, report.version), *report.leader);
+  }
   return fmt::format(
       "{}: {}, {} to {} of {} members in {} ({}){}\n", to_string(report.result),
       format_title(report.kind, report.dataset, report.version),
@@ -170,7 +174,7 @@ std::string format_problems(const SendReport& report) {
   for (const ReportedEjection& member : report.ejected) groups["ejected as " + member.reason].push_back(member.name);
   for (const ReportedLateJoin& member : report.joined_late) groups["joined late"].push_back(member.name);
   if (!report.missed_previous_end.empty()) groups["missed the previous stream's end"] = report.missed_previous_end;
-  if (!report.unconfirmed.empty()) groups["unconfirmed"] = report.unconfirmed;
+  if (!report.unconfirmed.empty() && !report.leader) groups["unconfirmed"] = report.unconfirmed;
   std::string text;
   for (const auto& [label, names] : groups) text += fmt::format("{}: {}\n", label, format_names(names));
   return report.error ? text + "treecast: " + escape_text(*report.error) + "\n" : text;

@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/send_runner.h"
+#include "cli/sender_options.h"
 
 namespace treecast {
 
@@ -29,6 +30,7 @@ void add_stream_command(CLI::App& application) {
   command.add_flag("--take-over", input->takes_over, "Continue the stream of a lost sender from the receivers' copies");
   command.add_flag("--end", input->only_ends, "End the stopped stream at its spooled offset, and read no input");
   command.add_flag("--end-previous", input->ends_previous, "First end a stopped stream that has another --base");
+  add_standby_option(command, input->is_standby);
   add_send_action(command, [input](Sender& sender) { return sender.send_stream(*input); });
 }
 

@@ -60,7 +60,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendReport, result, error, kind,
                                                 started_at, finished_at, duration_s, delivered, ejected, unconfirmed,
                                                 completion_s, conditions, repair_origins, counters, operation,
                                                 not_selected, joined_late, base, removed, forced_roster,
-                                                missed_previous_end)
+                                                missed_previous_end, leader)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,

@@ -23,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--small", action="store_true", help="run at the test suite's size, without speed limits")
     parser.add_argument("--seed", type=int, default=Variant.seed, help="seeds the data and the random faults")
     parser.add_argument("--steady-duration-s", type=float, default=Variant.steady_duration_s, help="of stream-steady")
+    parser.add_argument("--repeat-count", type=int, default=Variant.repeat_count, help="the rounds of standby")
     parser.add_argument("--tmpfs-gb", type=int, help="store the copies on a tmpfs of this size (needs root)")
     parser.add_argument("--work-dir", type=Path, help="parent of the temporary directory (default: $TMPDIR)")
     parser.add_argument("--log-dir", type=Path, help="keep each scenario's logs and record in a subdirectory")
@@ -46,6 +47,7 @@ def main() -> int:
             is_small=arguments.small,
             seed=arguments.seed,
             steady_duration_s=arguments.steady_duration_s,
+            repeat_count=arguments.repeat_count,
             tmpfs_bytes=arguments.tmpfs_gb and arguments.tmpfs_gb * 10**9,
             work_directory=arguments.work_dir,
             saved_log_directory=arguments.log_dir and arguments.log_dir / name,

@@ -29,6 +29,7 @@ class Variant:
     is_small: bool = False
     seed: int = 1
     steady_duration_s: float = 1800
+    repeat_count: int = 20
     tmpfs_bytes: int | None = None
     work_directory: Path | None = None
     saved_log_directory: Path | None = None

@@ -44,12 +44,13 @@ bool LabelSearch::poll(PollTimer& timer) {
   return timer.is_due(deadline_);
 }
 
-std::optional<LabelSearch::Result> LabelSearch::find_result() const {
+std::optional<LabelSearch::Result> LabelSearch::find_result(bool includes_unbound) const {
   for (const auto field : {&KeptLogs::published, &KeptLogs::unfinished}) {
     CommonLog best;
     for (const auto& [member, logs] : replies_) {
       const std::optional<KeptLog>& log = logs.*field;
       if (!log || log->identity.name != request_.dataset || log->identity.version != request_.label) continue;
+      if (field == &KeptLogs::unfinished && !logs.is_label_bound && !includes_unbound) continue;
       if (log->frame_file_size > best.log.frame_file_size) best = {*log};
       if (log->identity == best.log.identity && log->frame_file_size == best.log.frame_file_size)
         best.holders.push_back({member});

@@ -24,7 +24,8 @@ class LabelSearch {
   bool poll(PollTimer& timer);
   bool has_reply() const { return !replies_.empty(); }
   /// Prefers a published log, and then the one with the largest frame file.
-  std::optional<Result> find_result() const;
+  /// An unfinished log of a label that its holder has not voted on counts only with `includes_unbound`.
+  std::optional<Result> find_result(bool includes_unbound = false) const;
 
  private:
   void add_member(const std::string& name);

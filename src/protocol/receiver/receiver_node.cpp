@@ -24,6 +24,8 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
     return answer_vote_request(*request, source_address);
   if (const auto* query = std::get_if<RetirementQuery>(&message.body))
     return answer_retirement_query(*query, source_address);
+  if (const auto* query = std::get_if<LeaderQuery>(&message.body))
+    return answer_leader_query(*query, source_address, now);
   if (const auto* query = std::get_if<ClockQuery>(&message.body)) {
     return context_.environment.transport.send_message({.address = source_address, .channel = {.dscp = query->dscp}},
                                                        {ClockReply{query->token, get_wall_time_us_()}});
@@ -175,6 +177,19 @@ void ReceiverNode::answer_retirement_query(const RetirementQuery& query, const A
   context_.environment.transport.send_message(
       {.address = source_address, .channel = {.dscp = query.dscp}},
       {RetirementReply{query.token, first == retirements.end() ? std::nullopt : std::optional(*first->second)}});
+}
+
+void ReceiverNode::answer_leader_query(const LeaderQuery& query, const Address& source_address, TimePoint now) {
+  if (!is_valid_label(query.name)) return;
+  const auto slot = slots_by_name_.find({query.kind, query.name});
+  LeaderReply reply = slot == slots_by_name_.end() ? LeaderReply() : slot->second->describe_sender(now);
+  reply.token = query.token;
+  // A fence has the notice floor of the run that it stops, so it leaves its sender's lease in force.
+  reply.lease_holder_id =
+      leases_.handle_query(query, reply.announcement ? reply.announcement->value.notice_floor : 0, now);
+  if (!query.needs_reply) return;
+  context_.environment.transport.send_message({.address = source_address, .channel = {.dscp = query.dscp}},
+                                              {std::move(reply)});
 }
 
 void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address& source_address) {

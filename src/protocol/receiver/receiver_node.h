@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/receiver/transfer_slot.h"
+#include "protocol/standby/lease_table.h"
 #include "protocol/sweep_timer.h"
 
 namespace treecast {
@@ -64,6 +65,7 @@ class ReceiverNode {
   bool refuse_out_of_scope_offer(const Offer& offer, const Address& source_address);
   bool is_out_of_scope(const PublicKey& key, const std::string& name) const;
   void answer_retirement_query(const RetirementQuery& query, const Address& source_address);
+  void answer_leader_query(const LeaderQuery& query, const Address& source_address, TimePoint now);
   void answer_vote_request(const VoteRequest& request, const Address& source_address);
   void answer_extent_query(const ExtentQuery& query, const Message& message, const Address& source_address,
                            TimePoint now);
@@ -82,6 +84,7 @@ class ReceiverNode {
   std::list<Slot> slots_;
   std::map<std::pair<TransferKind, std::string>, Slot*> slots_by_name_;
   std::vector<Slot*> active_slots_;
+  LeaseTable leases_;
   SweepTimer sweep_timer_;
   bool is_idle_ = false;  ///< At the latest poll.
 };

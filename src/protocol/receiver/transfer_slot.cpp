@@ -66,7 +66,9 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
     reconciled_inputs_.reset();
     return true;
   }
-  if (latest_ && is_second_fence_of_term(offered, latest_->value)) return false;
+  if (latest_ &&
+      (is_second_fence_of_term(offered, latest_->value) || is_fence_of_cancelled_stream(offered, latest_->value)))
+    return false;
   if (latest_ && offered.transfer == latest_->value.transfer &&
       offered.get_branch_generation() < latest_->value.get_branch_generation()) {
     if (origin == kSenderIndex) refuse_offer(context_, offer, latest_, source_address);
@@ -176,6 +178,14 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
   if (is_confirming) follower_.poll_refresh(nullptr, timer);
   const bool is_refreshing = block_unconfirmed_publications(timer) || is_confirming;
   if (!stop_abandoned_run(has_sender, timer) && !is_refreshing) follower_.stop_refresh();
+}
+
+LeaderReply TransferSlot::describe_sender(TimePoint now) const {
+  if (!latest_) return {};
+  return {.announcement = latest_,
+          .silence_ms = static_cast<uint64_t>(std::max(now - main_contact_.time, Duration()) / 1ms),
+          .has_tick = main_contact_.tick > 0,
+          .durable_end = main_ ? main_->get_replica().get_status().durable_end : 0};
 }
 
 bool TransferSlot::is_superseded(const Announcement& run) const {

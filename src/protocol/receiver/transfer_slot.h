@@ -34,6 +34,9 @@ class TransferSlot {
   /// Stops what the verifier no longer accepts. Stored data remains.
   void stop_untrusted_transfers(TimePoint now);
 
+  /// Lacks the token and the lease.
+  LeaderReply describe_sender(TimePoint now) const;
+
   HeldTransfer* find_transfer(TransferId id);
   StateFollower& get_follower() { return follower_; }
   const StateFollower& get_follower() const { return follower_; }

@@ -56,6 +56,9 @@ class SenderSession final : public SenderOperation {
   /// While `is_blocked`, the label is neither proposed nor committed.
   void set_election_blocked(bool is_blocked) { is_election_blocked_ = is_blocked; }
   bool eject_member(MemberIndex member) override;
+  /// Repeats a decision of an earlier sender, unless it would exceed max_ejected_count.
+  void repeat_ejection(const Fault& fault) { membership_.eject(fault); }
+  bool is_announced() const { return is_announced_; }
 
   const Announcement& get_announcement() const { return context_.get_announcement(); }
   /// False until the members have agreed that a stream may resume. Its source must sign no frame before that.

@@ -163,6 +163,7 @@ DesiredState SenderRecord::sign_with_current_key(DesiredState entries) const {
   };
   std::ranges::for_each(entries.decisions, sign_again);
   std::ranges::for_each(entries.labels, sign_again);
+  std::ranges::for_each(entries.leader_ejections, sign_again);
   for (Signed<RevocationProposal>& entry : entries.revocation_proposals) {
     if (entry.value.label.empty()) sign_again(entry);
   }

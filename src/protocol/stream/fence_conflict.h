@@ -11,4 +11,10 @@ inline bool is_second_fence_of_term(const Announcement& offered, const Announcem
          get_term_begin(offered.generation) == get_term_begin(held.get_branch_generation());
 }
 
+/// True if `offered` is a fence whose take-over has missed the cancellation `held`, and would revive the stream.
+inline bool is_fence_of_cancelled_stream(const Announcement& offered, const Announcement& held) {
+  return offered.is_fenced && offered.transfer == held.transfer && held.phase == TransferPhase::kCancelled &&
+         offered.take_overs == held.take_overs;
+}
+
 }  // namespace treecast

@@ -14,6 +14,12 @@ constexpr size_t kMaxListedNameCount = 8;
 
 }  // namespace
 
+bool is_later_stream_announcement(const Announcement& announcement, const Announcement& other) {
+  if (announcement.transfer == other.transfer && announcement.get_branch_generation() != other.get_branch_generation())
+    return announcement.get_branch_generation() > other.get_branch_generation();
+  return announcement.get_revision() > other.get_revision();
+}
+
 StreamSurvey::StreamSurvey(Environment& environment, std::vector<PublicKey> trusted_keys, const Roster& roster,
                            ExtentQuery query, NeighbourBudget budget, size_t max_member_count)
     : environment_(environment),
@@ -85,12 +91,7 @@ std::string StreamSurvey::format_names(const std::function<bool(const Respondent
 }
 
 bool StreamSurvey::is_later_announcement(const Announcement& announcement) const {
-  if (!latest_announcement_) return true;
-  const Announcement& latest = *latest_announcement_;
-  if (announcement.transfer == latest.transfer &&
-      announcement.get_branch_generation() != latest.get_branch_generation())
-    return announcement.get_branch_generation() > latest.get_branch_generation();
-  return announcement.get_revision() > latest.get_revision();
+  return !latest_announcement_ || is_later_stream_announcement(announcement, *latest_announcement_);
 }
 
 }  // namespace treecast

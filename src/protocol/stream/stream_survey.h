@@ -7,6 +7,12 @@
 
 namespace treecast {
 
+/// A sender asks this many members for the earlier streams of a name.
+constexpr size_t kHistorySampleSize = 64;
+
+/// Orders two announcements of one stream name.
+bool is_later_stream_announcement(const Announcement& announcement, const Announcement& other);
+
 /// Sends an ExtentQuery by name to members, until each has answered or timed out.
 class StreamSurvey {
  public:

@@ -10,6 +10,8 @@ namespace treecast {
 namespace {
 
 constexpr Duration kSupplierTimeout = 5s;
+/// An ejected member that still runs may be ahead of the others, so it gets the time for three retransmissions.
+constexpr Duration kEjectedMemberTimeout = 1s;
 /// Exceeds any frame.
 constexpr uint64_t kFetchSize = 8 * kMiB;
 constexpr size_t kRepeatedAnswerCount = 16;
@@ -21,7 +23,7 @@ bool lacks_extent(const StreamSurvey::Respondent& member) { return !member.exten
 
 TakeOverSession::TakeOverSession(Environment& environment, Inputs inputs, TimePoint now)
     : environment_(environment), inputs_(std::move(inputs)), survey_deadline_(now + inputs_.timeout) {
-  start_survey();
+  start_survey(now);
 }
 
 void TakeOverSession::handle_message(const Message& message, TimePoint now) {
@@ -41,7 +43,8 @@ bool TakeOverSession::poll(PollTimer& timer) {
   return poll_import(timer);
 }
 
-void TakeOverSession::start_survey() {
+void TakeOverSession::start_survey(TimePoint now) {
+  ejected_member_deadline_ = inputs_.ejections.empty() ? kInfiniteFuture : now + kEjectedMemberTimeout;
   ExtentQuery query{.stream_name = inputs_.stream_name};
   if (fence_) query.fence = Signed<Announcement>::create(*fence_, inputs_.signer);
   std::vector<PublicKey> keys = inputs_.earlier_keys;
@@ -51,9 +54,7 @@ void TakeOverSession::start_survey() {
 
 bool TakeOverSession::poll_survey(PollTimer& timer) {
   const std::optional<Announcement>& latest = survey_->get_announcement();
-  if (fence_ && latest && latest->generation > fence_->generation) {
-    throw Error(fmt::format("a newer sender at {} has taken over", latest->sender_address.to_string()));
-  }
+  check_other_senders();
   if (inputs_.assumed_roster && latest && latest->phase == TransferPhase::kActive && latest->roster.size > 0 &&
       latest->roster != *inputs_.assumed_roster) {
     throw Error(fmt::format(
@@ -61,12 +62,9 @@ bool TakeOverSession::poll_survey(PollTimer& timer) {
         "necessary with that roster, or use --force-roster if they are gone for good",
         inputs_.stream_name));
   }
-  for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
-    if (!fence_ || !member.announcement || !is_second_fence_of_term(*fence_, *member.announcement)) continue;
-    throw Error(fmt::format("{} follows a concurrent take-over from {}; repeat --take-over if that one has failed",
-                            member.name, member.announcement->sender_address.to_string()));
-  }
-  if (!survey_->poll(timer)) return false;
+  const bool has_asked_all = survey_->poll(timer);
+  if (timer.is_due(ejected_member_deadline_) && lacks_only_ejected_members()) return true;
+  if (!has_asked_all) return false;
   if (std::ranges::none_of(survey_->get_respondents(), lacks_extent)) return true;
   // The fence awaits every member, because one that is ahead and misses it ends up on another branch. No majority
   // rules that out, since a disk may have been restored from a backup.
@@ -85,6 +83,42 @@ bool TakeOverSession::poll_survey(PollTimer& timer) {
   survey_->repeat_queries(
       [&](const auto& member) { return lacks_extent(member) || ++answered_count <= kRepeatedAnswerCount; }, timer);
   return false;
+}
+
+void TakeOverSession::check_other_senders() const {
+  const std::optional<Announcement>& latest = survey_->get_announcement();
+  const bool has_later_run =
+      latest && (fence_ ? latest->generation > fence_->generation
+                        : inputs_.lost_run && is_later_stream_announcement(*latest, *inputs_.lost_run));
+  if (has_later_run)
+    throw Error(fmt::format("a newer sender at {} has taken over", latest->sender_address.to_string()));
+  for (const StreamSurvey::Respondent& member : survey_->get_respondents()) {
+    if (!fence_ || !member.announcement) continue;
+    if (is_fence_of_cancelled_stream(*fence_, *member.announcement))
+      throw Error(fmt::format("{} holds the cancellation of stream {}", member.name, inputs_.stream_name));
+    if (!is_second_fence_of_term(*fence_, *member.announcement)) continue;
+    throw Error(fmt::format("{} follows a concurrent take-over from {}; repeat --take-over if that one has failed",
+                            member.name, member.announcement->sender_address.to_string()));
+  }
+}
+
+// Every byte that was confirmed after a member's ejection is on all remaining members. The list may lack a recent
+// readmission, but any half of the roster that has confirmed a byte intersects the majority.
+bool TakeOverSession::lacks_only_ejected_members() const {
+  const std::vector<StreamSurvey::Respondent>& members = survey_->get_respondents();
+  Offset max_end = 0;
+  for (const StreamSurvey::Respondent& member : members) {
+    if (member.extent) max_end = std::max(max_end, member.extent->retained.end);
+  }
+  RangeSet skipped_members;
+  for (const LeaderEjections::Entry& entry : inputs_.ejections) {
+    const std::optional<MemberIndex> index = inputs_.roster.find_member(entry.member_name);
+    if (!index || members[*index].extent || entry.durable_offset > max_end) continue;
+    // A member that has sent only its announcement is opening its spool.
+    if (!members[*index].announcement || members[*index].has_failed) skipped_members.insert_value(*index);
+  }
+  return skipped_members.count_values() == static_cast<uint64_t>(std::ranges::count_if(members, lacks_extent)) &&
+         has_found_stream() && has_majority(kMaxOffset);
 }
 
 std::string TakeOverSession::describe_uncounted_members() const {
@@ -106,7 +140,12 @@ std::string TakeOverSession::describe_uncounted_members() const {
 bool TakeOverSession::has_found_stream() const {
   const std::optional<Announcement>& latest = survey_->get_announcement();
   return latest && latest->phase == TransferPhase::kActive &&
-         std::ranges::any_of(survey_->get_respondents(), holds_frames);
+         (std::ranges::any_of(survey_->get_respondents(), holds_frames) || may_be_empty());
+}
+
+bool TakeOverSession::may_be_empty() const {
+  const std::optional<Announcement>& latest = survey_->get_announcement();
+  return inputs_.lost_run && latest && latest->release_offset == 0 && latest->transfer.log_begin == 0;
 }
 
 bool TakeOverSession::can_resume() const {
@@ -172,7 +211,7 @@ void TakeOverSession::start_fence(TimePoint now) {
     if (holds_frames(member) && member.announcement && member.announcement->transfer == latest->transfer)
       max_release_offset_ = std::max(max_release_offset_, member.extent->release_offset);
   }
-  start_survey();
+  start_survey(now);
   survey_deadline_ = now + inputs_.timeout;
 }
 
@@ -204,7 +243,8 @@ bool TakeOverSession::poll_import(PollTimer& timer) {
     if (imported_.empty() || !is_unconfirmed(imported_.end)) throw Error(failure + "; repeat it");
     environment_.write_log(LogLevel::kWarning, failure + ", and continues without them");
   }
-  if (imported_.empty()) throw UsageError("--take-over: no member holds an intact frame; start a new stream");
+  if (imported_.empty() && !(holders_.empty() && max_release_offset_ == 0 && may_be_empty()))
+    throw UsageError("--take-over: no member holds an intact frame; start a new stream");
   inputs_.store.commit_import(*fence_);
   return true;
 }
@@ -342,8 +382,10 @@ bool TakeOverSession::has_majority(Offset max_end) const {
   const bool counts_new_disks =
       std::ranges::none_of(members, lacks_extent) || (latest && latest->phase != TransferPhase::kActive);
   const auto count = std::ranges::count_if(members, [&](const StreamSurvey::Respondent& member) {
-    return member.extent && member.extent->retained.end <= max_end &&
-           (counts_new_disks || (holds_frames(member) && !member.extent->is_catching_up));
+    if (!member.extent || member.extent->retained.end > max_end) return false;
+    const bool follows_stream = holds_frames(member) || (may_be_empty() && member.announcement &&
+                                                         member.announcement->transfer == latest->transfer);
+    return counts_new_disks || (follows_stream && !member.extent->is_catching_up);
   });
   return 2 * static_cast<size_t>(count) > members.size() && (counts_new_disks || !lacks_released_bytes());
 }

@@ -22,7 +22,7 @@ class TakeOverStore {
   virtual uint64_t append_frames(Offset offset, ByteView bytes) = 0;
   /// True if the imported log has another frame in place of the last one of `extent`.
   virtual bool contradicts_import(const LogExtent& extent) const = 0;
-  /// Durably makes the imported log, which is not empty, the state's unfinished stream.
+  /// Durably makes the imported log the state's unfinished stream.
   virtual void commit_import(const Announcement& fence) = 0;
 };
 
@@ -44,6 +44,10 @@ class TakeOverSession {
     std::vector<PublicKey> earlier_keys;
     std::optional<ObjectReference> assumed_roster;  ///< Identifies `roster` if no record has confirmed it.
     bool requires_released_bytes = false;           ///< False with --force-roster.
+    /// For a standby: the run that the members have lost. The take-over fails if a later one exists. A standby's
+    /// producer can replay any bytes, so it also continues a stream without data.
+    std::optional<Announcement> lost_run;
+    std::vector<LeaderEjections::Entry> ejections;  ///< Of `lost_run`.
   };
 
   TakeOverSession(Environment& environment, Inputs inputs, TimePoint now);
@@ -63,10 +67,16 @@ class TakeOverSession {
     std::optional<Offset> intact_offset;   ///< Of an intact frame after that one.
   };
 
-  void start_survey();
+  void start_survey(TimePoint now);
   /// Returns true once the survey has a majority and awaits no other member.
   bool poll_survey(PollTimer& timer);
+  /// Throws Error if the replies show that another sender has continued or ended the stream.
+  void check_other_senders() const;
+  /// True if a majority has answered, and the others are ejected members that cannot have further confirmed bytes.
+  bool lacks_only_ejected_members() const;
   bool has_found_stream() const;
+  /// True for a standby's stream of which no announced run has confirmed a byte.
+  bool may_be_empty() const;
   /// True if the store can continue the stream without a fence.
   bool can_resume() const;
   void start_fence(TimePoint now);
@@ -90,6 +100,7 @@ class TakeOverSession {
   const Inputs inputs_;
   std::optional<StreamSurvey> survey_;
   TimePoint survey_deadline_;
+  TimePoint ejected_member_deadline_;  ///< Until then, the survey also waits for ejected members.
   std::optional<Announcement> fence_;
   bool is_importing_ = false;
   Offset max_release_offset_ = 0;

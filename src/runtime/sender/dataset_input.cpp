@@ -8,6 +8,8 @@
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/sender/send_input.h"
+#include "storage/source/content_log.h"
+#include "storage/source/directory_times.h"
 #include "storage/source/rollback_transfer.h"
 #include "storage/source/source_history.h"
 
@@ -62,6 +64,34 @@ std::optional<TransferId> import_version(const std::string& version, const Input
   context.history.start_import(*kept, configuration_digest);
   context.history.wait_for_imports();
   return kept->log.identity.id;
+}
+
+/// Throws UsageError unless `tree` has the manifest of the leader's push, and the bytes of all frames that were
+/// imported.
+void check_leader_contents(const SenderStore& store, const StandbyDecision& decision,
+                           const std::optional<ImportedLog>& imported_log, const SourceTree& tree) {
+  const Announcement& leader = decision.latest.value();
+  const std::string& label = leader.transfer.version;
+  if (!imported_log || !load_transfer_manifest(store, imported_log->identity.id, label)) {
+    if (decision.durable_end == 0 && !leader.binding) return;  // The leader has sent nothing.
+    throw Error(
+        fmt::format("no member supplies the file list of version {}, so the source cannot be compared with the "
+                    "leader's; --no-standby sends it without that check",
+                    label));
+  }
+  const TransferIdentity& log = imported_log->identity;
+  // open_dataset_transfer() has compared a log that it has adopted.
+  if (imported_log->is_published && store.get_transfer() && store.get_transfer()->identity == log) return;
+  Manifest manifest = tree.manifest;
+  const bool has_same_entries = copy_directory_times(store, log, manifest);
+  if (has_same_entries &&
+      matches_stored_headers(store.get_file_system(), tree, get_header_path(store.get_directory(), log.id)))
+    return;
+  throw UsageError(
+      fmt::format("the source differs in {} from version {} as the leader at {} sent it; a standby "
+                  "continues only the same contents (`rsync -a` copies them)",
+                  has_same_entries ? "its bytes" : "its files' names, sizes, modes or modification times", label,
+                  leader.sender_address.to_string()));
 }
 
 class DatasetSendInput : public SendInput {
@@ -260,13 +290,22 @@ std::vector<TransferId> start_base_imports(MemberHistory& history, const Transfe
 }
 
 std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const InputContext& context) {
-  const std::optional<ImportedLog> imported_log =
-      import_label_log(input, context.history, context.store, context.request, context.is_reopened);
+  const std::optional<TransferRecord>& stored = context.store.get_transfer();
+  const LeaderRun* run = context.leader_run;
+  const bool continues_other_host =
+      run && run->is_successor() && !(stored && stored->identity == run->decision.latest.value().transfer);
+  const std::optional<ImportedLog> imported_log = import_label_log(
+      input, context.history, context.store, context.request, context.is_reopened || continues_other_host);
   if (!context.is_reopened) context.history.resume_unanswered_search();
   context.history.start_survey(std::nullopt);
   context.history.wait_until_idle(TimePoint::clock::now() + kPushSurveyTimeout);
   const std::unique_ptr<InputWatchdog> watchdog = context.watch_scan(input.version);
-  return std::make_unique<PushInput>(create_dataset_request(input, context.history, imported_log), context);
+  DatasetRequest request = create_dataset_request(input, context.history, imported_log);
+  if (continues_other_host) {
+    request.check_source =
+        std::bind_front(check_leader_contents, std::cref(context.store), run->decision, imported_log);
+  }
+  return std::make_unique<PushInput>(std::move(request), context);
 }
 
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context) {

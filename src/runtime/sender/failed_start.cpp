@@ -4,13 +4,17 @@
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/node/counter_table.h"
+#include "runtime/sender/scope_check.h"
 #include "runtime/sender/send_archive.h"
+#include "runtime/system_errors.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "treecast/state_directory.h"
 
 namespace treecast {
+namespace {
 
+/// Does nothing without RunDescription::version, or if that label has a record. A failure is only logged.
 void record_first_attempt(const SenderOptions& options, const RunDescription& run,
                           std::chrono::system_clock::time_point start_time) try {
   if (!options.is_repeated_on_failure || run.version.empty() || run.operation == "revoke") return;
@@ -24,11 +28,28 @@ void record_first_attempt(const SenderOptions& options, const RunDescription& ru
   write_log(LogSeverity::kDebug, error.what());  // The run itself fails for the same reason.
 }
 
-void record_failed_start(const SendConfiguration& configuration, const RunDescription& run,
-                         std::chrono::system_clock::time_point start_time, const std::string& failure) {
+}  // namespace
+
+SendConfiguration resolve_first_configuration(const SenderOptions& options, const RunDescription& run) {
+  const auto start_time = std::chrono::system_clock::now();
+  SendConfiguration configuration;
+  try {
+    configuration = convert_system_errors([&] { return resolve_send_configuration(options); });
+  } catch (const UsageError&) {
+    throw;
+  } catch (const Error&) {
+    record_first_attempt(options, run, start_time);
+    throw;
+  }
+  apply_key_scopes(configuration, run.name);
+  record_first_attempt(options, run, configuration.start_wall_time);
+  return configuration;
+}
+
+SendReport build_report_without_run(const SendConfiguration& configuration, const RunDescription& run,
+                                    std::chrono::system_clock::time_point start_time) {
   const auto now = std::chrono::system_clock::now();
-  SendReport report{.error = failure,
-                    .kind = get_kind_name(run.kind),
+  SendReport report{.kind = get_kind_name(run.kind),
                     .dataset = run.name,
                     .version = run.version,
                     .started_at = format_timestamp(start_time),
@@ -41,20 +62,28 @@ void record_failed_start(const SendConfiguration& configuration, const RunDescri
     const std::string& name = roster.members[index].name;
     (configuration.topology->roster.find_member(name) ? report.unconfirmed : report.not_selected).push_back(name);
   }
+  return report;
+}
+
+void write_report_file(const std::filesystem::path& path, const std::string& text) try {
+  if (!path.empty()) replace_file(get_posix_file_system(), path, as_bytes(text));
+} catch (const Error& error) {
+  write_log(LogSeverity::kError, std::string("cannot write --report: ") + error.what());
+  std::error_code ignored_error;
+  std::filesystem::remove(path, ignored_error);
+}
+
+void record_failed_start(const SendConfiguration& configuration, const RunDescription& run,
+                         std::chrono::system_clock::time_point start_time, const std::string& failure) {
+  SendReport report = build_report_without_run(configuration, run, start_time);
+  report.error = failure;
   try {
     SendArchive(configuration.state_directory, run.kind, run.name)
         .save_failed_start(report, static_cast<uint64_t>(start_time.time_since_epoch() / 1us));
   } catch (const Error& error) {
     write_log(LogSeverity::kDebug, error.what());  // Usually `failure` itself, such as another sender's lock.
   }
-  if (configuration.report_file.empty()) return;
-  try {
-    replace_file(get_posix_file_system(), configuration.report_file, as_bytes(format_json(report) + "\n"));
-  } catch (const Error& error) {
-    write_log(LogSeverity::kWarning, std::string("cannot write --report: ") + error.what());
-    std::error_code ignored_error;
-    std::filesystem::remove(configuration.report_file, ignored_error);
-  }
+  write_report_file(configuration.report_file, format_json(report) + "\n");
 }
 
 }  // namespace treecast

@@ -4,6 +4,7 @@
 
 #include "crypto/random.h"
 #include "runtime/log.h"
+#include "runtime/sender/leader_run.h"
 #include "storage/dataset/kept_logs.h"
 #include "storage/fs/file_operations.h"
 #include "storage/source/source_history.h"
@@ -47,7 +48,8 @@ std::optional<LabelSearch::Result> MemberHistory::import_label(const std::string
     const bool has_ended = search_->poll(timer) || (!search_->has_reply() && timer.is_due(deadline));
     return has_ended ? std::nullopt : std::optional(timer.get_next_deadline());
   });
-  std::optional<LabelSearch::Result> result = search_->find_result();
+  const LeaderRun* run = configuration_.leader_run;
+  std::optional<LabelSearch::Result> result = search_->find_result(run != nullptr && run->is_successor());
   if (!search_->has_reply()) unanswered_search_ = std::move(search_);
   search_.reset();
   if (result) start_import(result->log, configuration_digest);

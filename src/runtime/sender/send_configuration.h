@@ -7,6 +7,8 @@
 
 namespace treecast {
 
+struct LeaderRun;
+
 /// SenderOptions after validation, with files read and defaults resolved.
 struct SendConfiguration {
   /// These precede the name lookups, so that commands are ordered by their start.
@@ -26,6 +28,7 @@ struct SendConfiguration {
   bool is_address_from_route = false;  ///< --listen does not fix the IP address.
   std::filesystem::path state_directory;
   std::filesystem::path report_file;  ///< Empty for none.
+  LeaderRun* leader_run = nullptr;    ///< Set with --standby.
 };
 
 /// Blocks, and changes nothing. Throws UsageError, or Error if there is no route to the roster.

@@ -5,6 +5,7 @@
 #include "protocol/state/roster_quorum.h"
 #include "runtime/node/reload_event.h"
 #include "runtime/sender/input_watchdog.h"
+#include "runtime/sender/leader_run.h"
 #include "runtime/sender/member_exchange.h"
 #include "runtime/sender/member_history.h"
 #include "storage/source/sender_transfer.h"
@@ -75,8 +76,9 @@ struct InputContext {
   std::function<TimePoint(TimePoint now)> probe_releases;
   /// Returns the watchdog for the scan of a source, or nullptr. `version` is empty without --version.
   std::function<std::unique_ptr<InputWatchdog>(const std::string& version)> watch_scan;
-  std::function<void()> save_record;  ///< Stores the record of `quorum` in the state directory.
-  bool is_reopened = false;           ///< See SendInput::needs_reopening().
+  std::function<void()> save_record;      ///< Stores the record of `quorum` in the state directory.
+  bool is_reopened = false;               ///< See SendInput::needs_reopening().
+  const LeaderRun* leader_run = nullptr;  ///< Set with --standby.
 };
 
 /// A run's position in a command with StreamInput::ends_previous.
@@ -93,7 +95,7 @@ std::unique_ptr<SendInput> open_dataset_input(const DatasetInput& input, const I
 std::unique_ptr<SendInput> open_rollback_input(const std::string& version, const InputContext& context);
 /// Revokes `version`, or retires the dataset if that is empty.
 std::unique_ptr<SendInput> open_withdrawal_input(const std::string& version, const InputContext& context);
-std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const StreamSuccession& succession,
+std::unique_ptr<SendInput> open_stream_input(StreamInput input, const StreamSuccession& succession,
                                              const InputContext& context);
 
 }  // namespace treecast

@@ -12,12 +12,11 @@
 #include "runtime/node/counter_table.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/network_options.h"
+#include "runtime/sender/failed_start.h"
 #include "runtime/sender/retirement_renewal.h"
 #include "runtime/sender/scope_check.h"
 #include "runtime/sender/stored_roster.h"
 #include "runtime/system_errors.h"
-#include "storage/fs/file_operations.h"
-#include "storage/fs/posix_file_system.h"
 #include "storage/migration/version1_roster.h"
 #include "topology/member_selector.h"
 
@@ -62,13 +61,9 @@ ReleaseProber::Inputs build_prober_inputs(NodeRuntime& runtime, const SenderPoli
           .log_warning = [](const std::string& text) { write_log(LogSeverity::kWarning, text); }};
 }
 
-/// A failure does not change the verdict, but an earlier run's report must not pass for this one's.
-void write_report_file(const Path& path, const std::string& text) try {
-  replace_file(get_posix_file_system(), path, as_bytes(text));
-} catch (const Error& error) {
-  write_log(LogSeverity::kError, fmt::format("cannot write --report: {}", error.what()));
-  std::error_code removal_error;
-  std::filesystem::remove(path, removal_error);
+LeaderRole get_leader_role(const LeaderRun* run) {
+  if (run == nullptr) return LeaderRole::kWithoutStandbys;
+  return run->is_successor() ? LeaderRole::kSuccessor : LeaderRole::kFirstLeader;
 }
 
 /// Returns the text to add to the run's failure, which is empty unless the input could not be stored.
@@ -97,6 +92,7 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
           {archive_.get_record(), apply_stored_rosters(archive_.get_record(), options, configuration_, quorum_runner_),
            signer_, configuration_.earlier_keys, options.forces_roster, configuration_.announcement.dscp,
            find_neighbour_budget, configuration_.policy.eject_after, start_time_, archive_.get_own_proposal()}),
+      ejection_recorder_(quorum_, signer_, get_leader_role(configuration_.leader_run)),
       release_prober_(build_prober_inputs(runtime_, configuration_.policy)),
       forces_roster_(options.forces_roster),
       is_repeated_on_failure_(options.is_repeated_on_failure && kind == TransferKind::kDataset),
@@ -129,6 +125,13 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
 // The wall clock puts a sender that has lost its state above its earlier generations.
 uint64_t SendRun::find_generation_floor() {
   const uint64_t wall_time_us = get_start_wall_time_us();
+  if (const LeaderRun* run = configuration_.leader_run) {
+    const SenderStore& store = archive_.get_store();
+    const auto now_us = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
+    if (const std::optional<uint64_t> floor = run->decision.select_generation_floor(
+            store.get_kind(), store.load_generation(), now_us, generate_random<uint64_t>()))
+      return *floor;
+  }
   if (archive_.get_store().get_kind() == TransferKind::kStream) return wall_time_us;
   // The start time has given the first run its generation, and would now be raised by a whole period.
   if (configuration_.is_input_reopened) return 0;
@@ -170,7 +173,7 @@ std::unique_ptr<SendInput> SendRun::create_input(const InputFactory& open_input,
     return open_input({runtime_.get_loop(), archive_.get_store(), history_, request, configuration_.policy.eject_after,
                        exchange_, quorum_, probe_releases, watch_scan,
                        [this] { archive_.save_desired_state(quorum_.get_record().build_stored_record()); },
-                       configuration_.is_input_reopened});
+                       configuration_.is_input_reopened, configuration_.leader_run});
   } catch (const UsageError& error) {
     const std::optional<std::string> note = release_prober_.describe_incompatible_members();
     if (!note) throw;
@@ -191,7 +194,7 @@ void SendRun::report_blocked_scan(const SenderOptions& options, const std::strin
                          .members = std::vector<MemberRecord>(configuration_.topology->roster.members.size()),
                          .counters = collect_counters({}, {}, {})});
   report.not_selected = list_unselected_members(configuration_);
-  if (!configuration_.report_file.empty()) write_report_file(configuration_.report_file, format_json(report) + "\n");
+  write_report_file(configuration_.report_file, format_json(report) + "\n");
   options.on_blocked_input(report);
 }
 
@@ -207,6 +210,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
                         describe_data_path(announcement_.get_channel(), configuration_.endpoint),
                         announcement_.max_packet_size));
   Verdict verdict = run_sessions(stop_event);
+  if (configuration_.leader_run) record_leader_outcome(verdict);
   if (!verdict.is_delivered) verdict.failure = input_->describe_failure(verdict.failure);
   if (const auto note = release_prober_.describe_incompatible_members(); note && !verdict.is_delivered)
     verdict.failure += "; " + *note;
@@ -255,12 +259,17 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   }
   const std::string report_text = format_json(report) + "\n";
   archive_.end_run(report, verdict, report_text, final_status, is_repeated_on_failure_);
-  if (is_last_run && !configuration_.report_file.empty()) write_report_file(configuration_.report_file, report_text);
+  if (is_last_run) write_report_file(configuration_.report_file, report_text);
   control_server_.reset();
   observer_.wait_until_idle();
   if (is_blocked && on_blocked_input_) on_blocked_input_(report);
   if (verdict.is_usage_error) throw UsageError(verdict.failure);
   return report;
+}
+
+void SendRun::record_leader_outcome(const Verdict& verdict) const {
+  configuration_.leader_run->stop_lease_renewal();
+  configuration_.leader_run->outcome = LeaderOutcome::from_run(*session_, verdict);
 }
 
 // A source that hangs now can delay only the report, so a stop request or --deadline keeps the verdict.
@@ -290,6 +299,8 @@ void SendRun::start_session(uint64_t generation_floor) {
   archive_.lower_first_attempt(announcement_.transfer.version);
   if (input_->is_withdrawal()) archive_.save_withdrawal_status(input_->get_operation(), announcement_.transfer.version);
   if (input_->get_operation() == "rollback") announcement_.verification_generation = announcement_.generation;
+  if (const LeaderRun* run = configuration_.leader_run; run && run->is_successor() && is_repeated_on_failure_)
+    superseding_generations_ = {run->decision.latest.value().notice_floor, announcement_.generation};
   if (is_repeated_on_failure_ && !input_->is_withdrawal() && superseding_generations_.empty()) {
     const std::string& label = announcement_.transfer.version;
     // A run that raises its generation is still the first attempt.
@@ -315,7 +326,7 @@ bool SendRun::switch_configuration(const SendConfiguration& next) {
     throw Error("a roster change needs a majority of the previous roster and of the new one: " + shortfall);
   }
   const auto handover = quorum_.is_roster_final() ? session_->prepare_handover() : std::nullopt;
-  if (!handover) return false;
+  if (!handover || !eject_responders_.empty()) return false;
   reload_deadline_.reset();
   announcement_.generation = archive_.begin_run(false, 0);
   configuration_.topology = next.topology;
@@ -420,6 +431,8 @@ Verdict SendRun::run_sessions(const StopEvent& stop_event) {
     const auto run_loop = [&] { runtime_.run_until(stop_event, std::bind_front(&SendRun::poll, this)); };
     convert_system_errors(run_loop);
     while (const std::optional<uint64_t> generation = operation_->get_retry_generation()) {
+      const LeaderRun* run = configuration_.leader_run;
+      if (run && !run->decision.may_raise_generation(announcement_.transfer.kind)) break;
       write_log(LogSeverity::kInfo,
                 fmt::format("receivers hold a later generation; retrying above it, as {}", *generation));
       start_session(*generation);
@@ -449,6 +462,9 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   const TimePoint deadline =
       std::min({operation_->poll(now), poll_input(is_progress_due, now), control_server_->poll(now),
                 release_prober_.poll(topology_, operation_->get_members(), now)});
+  PollTimer timer(now);
+  if (session_) ejection_recorder_.poll(*session_, topology_->roster, timer);
+  if (configuration_.leader_run && session_->is_announced()) configuration_.leader_run->stop_lease_renewal();
   archive_.save_own_proposal(quorum_.get_own_proposal());
   check_input_reopening(now);
   if (is_progress_due) {
@@ -475,7 +491,7 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   }
   answer_eject_requests();
   if (operation_->is_finished()) return std::nullopt;
-  return std::min(deadline, progress_timer_.get_deadline());
+  return std::min({deadline, progress_timer_.get_deadline(), timer.get_next_deadline()});
 }
 
 TimePoint SendRun::poll_input(bool checks_progress, TimePoint now) {
@@ -597,6 +613,9 @@ void SendRun::answer_eject_requests() {
     const bool is_ejected = operation_->get_members().at(member).is_ejected();
     // The request has no effect while another decision about the member is pending, such as its readmission.
     if (!is_ejected && operation_->eject_member(member)) return false;
+    if (is_ejected && session_ && !session_->get_verdict() &&
+        !ejection_recorder_.is_ejection_stored(announcement_, topology_->roster.members[member].name))
+      return false;
     respond(is_ejected ? std::string(kEmptyControlReply)
                        : R"({"error":"the send ended or reached --max-ejected before it stored the ejection"})");
     return true;

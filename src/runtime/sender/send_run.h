@@ -3,6 +3,7 @@
 #include "protocol/inventory/release_prober.h"
 #include "protocol/sender/sender_session.h"
 #include "protocol/sender/withdrawal_session.h"
+#include "protocol/standby/ejection_recorder.h"
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/progress_meter.h"
@@ -59,6 +60,8 @@ class SendRun final : private PacketSink {
   /// Continues the transfer in a new generation. See RosterReloader::Applier.
   bool switch_configuration(const SendConfiguration& next);
   Verdict run_sessions(const StopEvent& stop_event);
+  /// Requires SendConfiguration::leader_run.
+  void record_leader_outcome(const Verdict& verdict) const;
   void wait_for_file_digests(const SendSnapshot& snapshot, const StopEvent& stop_event);
   std::optional<TimePoint> poll(TimePoint now);
   /// Returns the input's next deadline.
@@ -86,6 +89,7 @@ class SendRun final : private PacketSink {
   MemberExchange exchange_;
   QuorumRunner quorum_runner_;
   RosterQuorum quorum_;
+  EjectionRecorder ejection_recorder_;
   ReleaseProber release_prober_;
   const bool forces_roster_;
   const bool is_repeated_on_failure_;

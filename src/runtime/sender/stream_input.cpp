@@ -10,7 +10,9 @@
 #include "runtime/sender/descriptor_reader.h"
 #include "runtime/sender/producer_process.h"
 #include "runtime/sender/send_input.h"
+#include "storage/fs/file_operations.h"
 #include "storage/stream/final_input.h"
+#include "storage/stream/standby_replay.h"
 #include "storage/stream/stream_importer.h"
 
 namespace treecast {
@@ -30,8 +32,7 @@ constexpr Duration kProducerStopTimeout = 60s;
 constexpr Duration kForeignWriterTimeout = 5s;
 /// A filter may ignore the end of its input, so it gets SIGTERM too this long after that end.
 constexpr Duration kFilterStopTimeout = 30s;
-/// A new stream's sender asks this many members for an earlier stream of the name, with one retransmission.
-constexpr size_t kHistorySampleSize = 64;
+/// Allows one retransmission.
 constexpr Duration kHistoryTimeout = 500ms;
 
 /// Sets name_reuse and earlier_stream of `stream`, which has the id `transfer_id`.
@@ -87,15 +88,21 @@ void take_stream_over(const StreamRequest& stream, const InputContext& context) 
   const std::optional<Roster> announced =
       latest ? context.quorum.get_record().find_roster(latest->roster) : std::nullopt;
   StreamImporter importer(context.store, context.request, stream, announced.value_or(roster));
+  const std::optional<Announcement> lost_run = context.leader_run ? context.leader_run->decision.latest : std::nullopt;
+  const LeaderEjections* ejections =
+      lost_run ? context.quorum.get_state().find_leader_ejections(lost_run->transfer) : nullptr;
   TakeOverSession session(
       exchange.get_environment(),
       {context.store.get_name(), roster, context.request.signer, importer, exchange.get_sender_address(),
        context.eject_after, static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us),
        find_neighbour_budget(roster), context.request.earlier_keys, context.quorum.find_assumed_roster(),
-       /*requires_released_bytes=*/!context.quorum.is_forced()},
+       /*requires_released_bytes=*/!context.quorum.is_forced(), lost_run,
+       ejections ? ejections->entries : std::vector<LeaderEjections::Entry>()},
       TimePoint::clock::now());
   exchange.wait_for_session(session, kInfiniteFuture, "; repeat --take-over");
   if (!importer.get_unsent_directory()) return;
+  // A standby's producer replays those bytes.
+  if (lost_run) return remove_recursively(context.store.get_file_system(), *importer.get_unsent_directory());
   write_log(
       LogSeverity::kWarning,
       fmt::format("the previous spool has input that the members lack; read it with `treecast tail {} --data-dir {} "
@@ -111,6 +118,7 @@ class StreamSendInput final : public SendInput {
       : source_(adopt_transfer(open_stream_transfer(context.store, context.request, stream))),
         buffer_size_(input.buffer_size),
         only_ends_(input.only_ends),
+        is_standby_(input.is_standby),
         reads_file_(input.command.empty() && lseek(input.descriptor, 0, SEEK_CUR) >= 0),
         succession_(std::move(succession)),
         command_(input.command),
@@ -182,6 +190,8 @@ class StreamSendInput final : public SendInput {
 
   bool complete_report(SendReport& report) const override {
     report.missed_previous_end = succession_.missed_previous_end;
+    // Each repetition would take the stream from the other standbys again.
+    report.is_failure_permanent |= is_standby_ && source_.get_status().error && !source_.is_input_compared();
     if (report.result == SendResult::kFailed) return true;
     if (!report.missed_previous_end.empty()) report.result = SendResult::kDeliveredWithEjections;
     return !succession_.is_previous;
@@ -382,6 +392,7 @@ class StreamSendInput final : public SendInput {
   StreamSource& source_;
   const uint64_t buffer_size_;
   const bool only_ends_;
+  const bool is_standby_;
   const bool reads_file_;  ///< Its unread bytes are not lost, and its end is no producer's death.
   const StreamSuccession succession_;
   const std::vector<std::string> command_;
@@ -420,6 +431,12 @@ class StreamSendInput final : public SendInput {
 
 void check_stream_input(const StreamInput& input) {
   check_stream_base(input.base);
+  if (input.is_standby && (input.only_ends || input.takes_over || input.input_offset)) {
+    throw UsageError("--standby excludes --end, --take-over and a numeric --input-offset; pass --no-standby with them");
+  }
+  if (input.is_standby && input.command.empty()) {
+    throw UsageError("--standby needs a COMMAND that replays the stream from $TREECAST_INPUT_OFFSET");
+  }
   if (input.starts_at_spooled_offset && input.command.empty()) {
     throw UsageError("--input-offset spooled needs a COMMAND that starts at $TREECAST_INPUT_OFFSET");
   }
@@ -432,17 +449,26 @@ void check_stream_input(const StreamInput& input) {
   }
 }
 
-std::unique_ptr<SendInput> open_stream_input(const StreamInput& input, const StreamSuccession& succession,
+std::unique_ptr<SendInput> open_stream_input(StreamInput input, const StreamSuccession& succession,
                                              const InputContext& context) {
+  const LeaderRun* leader_run = context.leader_run;
+  if (leader_run) abandon_replaced_stream(context.store, leader_run->decision);
   StreamRequest stream{input.buffer_size, input.input_offset, input.starts_at_spooled_offset || input.only_ends,
                        input.base};
   const std::optional<TransferRecord>& stored = context.store.get_transfer();
-  if (input.takes_over) {
+  if (input.takes_over || (leader_run && leader_run->is_successor())) {
     take_stream_over(stream, context);
     query_history(context, context.store.get_transfer()->identity.id, stream);
   } else if (!stored || stored->outcome != TransferOutcome::kUnfinished) {
     if (input.only_ends) throw UsageError(fmt::format("--end: --state-dir holds no unfinished stream {}", input.name));
     query_history(context, context.request.new_transfer_id, stream);
+  }
+  if (leader_run && !input.only_ends) {
+    // A stream whose end the members hold needs no producer, which might continue beyond an operator's --end.
+    stream.input_offset = input.input_offset = find_replay_offset(context.store);
+    stream.starts_at_spooled_offset = true;
+    input.only_ends = !input.input_offset;
+    if (input.only_ends) input.command.clear();
   }
   auto result = std::make_unique<StreamSendInput>(input, succession, stream, context);
   if (input.only_ends) {

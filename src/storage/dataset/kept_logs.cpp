@@ -14,10 +14,6 @@
 namespace treecast {
 namespace {
 
-uint64_t get_frame_file_size(FileSystem& file_system, const Path& log_directory) {
-  return file_system.get_status(DatasetLayout::get_frame_file_path(log_directory)).value_or(FileStatus{}).size;
-}
-
 /// Collects the summary of a log from its frames.
 class SummaryBuilder {
  public:
@@ -65,6 +61,10 @@ class SummaryBuilder {
 };
 
 }  // namespace
+
+uint64_t get_frame_file_size(FileSystem& file_system, const Path& log_directory) {
+  return file_system.get_status(DatasetLayout::get_frame_file_path(log_directory)).value_or(FileStatus{}).size;
+}
 
 KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, const KeptLogsRequest& request) {
   const DatasetLayout layout(data_directory, request.dataset);

@@ -10,6 +10,8 @@
 
 namespace treecast {
 
+/// Returns 0 if the file is missing.
+uint64_t get_frame_file_size(FileSystem& file_system, const Path& log_directory);
 KeptLogs find_kept_logs(FileSystem& file_system, const Path& data_directory, const KeptLogsRequest& request);
 /// Returns the queried ranges by offset, up to the size of one reply.
 std::map<Offset, Bytes> read_frame_file(FileSystem& file_system, const Path& data_directory, const ObjectQuery& query);

@@ -1,8 +1,10 @@
 #include "storage/replica/label_log.h"
 
+#include "storage/dataset/dataset_layout.h"
 #include "storage/dataset/kept_logs.h"
 #include "storage/dataset/label_register.h"
 #include "storage/dataset/state_file.h"
+#include "storage/dataset/version_publisher.h"
 #include "storage/records/transfer_records.h"
 #include "storage/replica/roster_cache.h"
 
@@ -35,15 +37,20 @@ KeptLogs find_label_log(FileSystem& file_system, const Path& data_directory, con
   check_label("version", version.version);
   const std::optional<LabelState> label =
       LabelRegister(file_system, data_directory, version.name, version.version).load_state();
-  if (!label || label->checksum.value_or(Digest{}) == Digest{}) return {};
-  KeptLogs logs = find_kept_logs(file_system, data_directory, request);
-  logs.is_label_bound = true;
-  logs.selected_names = list_selected_names(file_system, data_directory, version, seed);
-  const std::optional<KeptLog> unfinished = std::exchange(logs.unfinished, std::nullopt);
-  if (logs.published || !unfinished) return logs;
+  KeptLogs logs;
+  if (label && label->checksum.value_or(Digest{}) != Digest{}) {
+    logs = find_kept_logs(file_system, data_directory, request);
+    logs.is_label_bound = true;
+    logs.selected_names = list_selected_names(file_system, data_directory, version, seed);
+    logs.unfinished.reset();
+  }
+  if (logs.published) return logs;
   for (const StoredTransfer& stored : TransferRecords(file_system, data_directory).load_all()) {
     const TransferIdentity& transfer = stored.announcement.value.transfer;
-    if (transfer.id == unfinished->identity.id) logs.unfinished = {transfer, 0, unfinished->frame_file_size};
+    if (transfer.name != version.name || transfer.version != version.version) continue;
+    const Path directory = DatasetLayout(data_directory, version.name).get_log_directory(transfer.id);
+    const uint64_t size = get_frame_file_size(file_system, directory);
+    if (size > 0 && !was_log_installed(file_system, directory)) logs.unfinished = {transfer, 0, size};
   }
   return logs;
 }

@@ -259,6 +259,7 @@ SenderTransfer<DatasetSource> open_dataset_transfer(SenderStore& state, const Tr
   assign_label(state, dataset, tree, record);
   restore_delivered_transfer(state, record);
   if (dataset.imported_log) adopt_imported_log(state, request, *dataset.imported_log, tree, record);
+  if (dataset.check_source) dataset.check_source(tree);
 
   const bool is_label_reused =
       state.get_transfer() && state.get_transfer()->identity.version == record.identity.version;

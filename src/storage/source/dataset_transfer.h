@@ -41,6 +41,8 @@ struct DatasetRequest {
   bool allows_revoked = false;              ///< --allow-revoked.
   std::optional<ImportedLog> imported_log;
   bool omits_file_digests = false;  ///< --no-file-digests.
+  /// If set, called before the transfer is recorded, but after `imported_log` may have been adopted. May throw.
+  std::function<void(const SourceTree&)> check_source;
 };
 
 /// The version that `state` delivered last. Returns nullopt if there is none, or if its summary is lost or damaged.

@@ -95,6 +95,7 @@ uint64_t StreamImporter::append_frames(Offset offset, ByteView bytes) {
 
 // Until the generation is stored, the members refuse a resume from this state, and another take-over imports again.
 void StreamImporter::commit_import(const Announcement& fence) {
+  if (!spool_) open_spool({}, Digest{});  // The stream has no data yet.
   spool_->sync(end_);
   SpoolCheckpoint checkpoint = spool_->get_checkpoint();
   checkpoint.signing_key = request_.signer.get_public_key();

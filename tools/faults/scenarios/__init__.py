@@ -8,6 +8,7 @@ from tools.faults.scenarios import (
     random_faults,
     restarts,
     reuse,
+    standby,
     stream_faults,
     streams,
 )
@@ -20,6 +21,7 @@ SCENARIOS = {
     **reuse.SCENARIOS,
     **streams.SCENARIOS,
     **stream_faults.SCENARIOS,
+    **standby.SCENARIOS,
     **random_faults.SCENARIOS,
     **month.SCENARIOS,
 }
