@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/pull/pull_service.h"
 #include "protocol/rate/pacer.h"
 
 namespace treecast {
@@ -46,6 +47,7 @@ Announcer::Announcer(const TransferContext& context, const RepairHead& head)
 void Announcer::restart() {
   round_count_ = 0;
   round_time_ = kInfinitePast;
+  holdings_query_times_.clear();
   // Neighbours that learn of the verdict together must not all start at the same distance.
   neighbour_offer_count_ += context_.environment.generate_random() % (neighbours_.size() + 1);
 }
@@ -58,6 +60,12 @@ void Announcer::handle_refusal(const Refusal& refusal, MemberIndex origin, TimeP
                           ? Fault{origin, EjectionReason::kOutOfScope, kOutOfScopeDetail}
                           : Fault{origin, EjectionReason::kWrongName, detail.substr(0, kMaxDetailSize)};
   refusal_faults_[origin] = {fault, now + 2s};
+}
+
+void Announcer::record_holdings_query(const HoldingsQuery& query, MemberIndex origin, TimePoint now) {
+  if (!context_.is_stream() || query.revision != context_.get_announcement().get_revision()) return;
+  holdings_query_times_[origin] = now;
+  repeat_notice(origin, now);
 }
 
 void Announcer::store_notice(const Signed<Notice>& notice) {
@@ -103,10 +111,11 @@ void Announcer::collect_faults(Summary& summary, TimePoint now) {
 
 void Announcer::offer_to_silent_children(TimePoint now) {
   const Plan& plan = context_.topology->plan;
+  std::erase_if(holdings_query_times_, [&](const auto& entry) { return now - entry.second > 3 * kRefreshInterval; });
   std::set<MemberIndex> recipients;
   for (StripeIndex stripe = 0; stripe < plan.get_stripe_count(); ++stripe) {
     for (const MemberIndex child : plan.get_children(stripe, context_.self)) {
-      if (head_.has_live_child(child, now)) continue;
+      if (head_.has_live_child(child, now) || (stripe != 0 && holdings_query_times_.contains(child))) continue;
       recipients.insert(child);
       // A complete child stays bound only in stripe 0, so only there does silence mean absence.
       if (stripe != 0 || round_count_ < kFirstBypassRound) continue;

@@ -26,6 +26,8 @@ class Announcer {
   void handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now);
   /// A member that fetches the roster is running, although it has no binding yet.
   void record_object_query(MemberIndex origin, TimePoint now) { object_query_times_[origin] = now; }
+  /// A member that pulls a stream needs no offers either.
+  void record_holdings_query(const HoldingsQuery& query, MemberIndex origin, TimePoint now);
   /// `notice` must be verified.
   void store_notice(const Signed<Notice>& notice);
   void handle_acknowledgment(const NoticeAcknowledgment& acknowledgment, MemberIndex origin);
@@ -62,6 +64,7 @@ class Announcer {
   TimePoint notice_time_ = kInfinitePast;
   std::map<MemberIndex, StoredNotice> notices_;
   std::map<MemberIndex, TimePoint> object_query_times_;
+  std::map<MemberIndex, TimePoint> holdings_query_times_;  ///< Of the current revision.
   std::map<MemberIndex, RefusalFault> refusal_faults_;
 };
 

@@ -13,6 +13,7 @@ void ParentRole::handle_message(const Message& message, const Address& source_ad
     announcer.repeat_notice(message.origin, now);
   } else if (const auto* query = std::get_if<HoldingsQuery>(&message.body)) {
     if (server) server->handle_query(*query, message.origin, now);
+    announcer.record_holdings_query(*query, message.origin, now);
   } else if (const auto* unbind = std::get_if<Unbind>(&message.body)) {
     head.handle_unbind(*unbind);
   } else if (std::holds_alternative<ObjectQuery>(message.body)) {

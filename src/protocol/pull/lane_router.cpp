@@ -164,6 +164,8 @@ void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint 
 
 void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
   if (std::exchange(urgency_, urgency) < Urgency::kOverdue && urgency >= Urgency::kOverdue) change_time_ = timer.now;
+  const bool is_unchanged = std::exchange(needed_offset_, need.offset) == need.offset;
+  idleness_.update(context_.is_stream() && urgency == Urgency::kIdle && is_unchanged, timer.now);
   select_parent(need.offset, urgency, timer.now);
   const bool is_searching = urgency == Urgency::kStarved || (state_ == State::kSearching && urgency != Urgency::kIdle);
   if (is_searching) add_candidates(CandidateKind::kNeighbour);
@@ -175,8 +177,8 @@ void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
     const TimePoint query_time =
         is_unanswered ? candidate.peer.get_retry_time(candidate.query_time) : candidate.query_time + *interval;
     // The refreshes of all lanes fall on the same instants, so that they share datagrams and wake-ups.
-    const bool is_refresh = !is_unanswered && *interval == kRefreshInterval;
-    const Duration phase = (query_time.time_since_epoch() + context_.self * 7ms) % kRefreshInterval;
+    const bool is_refresh = !is_unanswered && *interval % kRefreshInterval == 0s;
+    const Duration phase = (query_time.time_since_epoch() + context_.self * 7ms) % *interval;
     if (!timer.is_due(query_time - (is_refresh && phase > 0s ? phase : 0s))) continue;
 
     const bool is_last_resort = candidate.peer.get_node() == kSenderIndex && &candidate != &candidates_.front() &&
@@ -201,7 +203,7 @@ std::optional<Duration> LaneRouter::get_query_interval(const Candidate& candidat
   }
   // Answers change most just after a failure, while every member near it selects a new parent.
   const bool is_settling = urgency >= Urgency::kOverdue || parent_ != &candidates_.front() || state_ != State::kRouted;
-  if (!is_settling) return kRefreshInterval;
+  if (!is_settling) return idleness_.get_duration(now) > kDormancyTimeout ? 2 * kRefreshInterval : kRefreshInterval;
   return std::clamp((now - change_time_) / 3, kMinQueryInterval + candidate.peer.get_round_trip_time(),
                     std::max(kRefreshInterval, kMinQueryInterval + candidate.peer.get_round_trip_time()));
 }

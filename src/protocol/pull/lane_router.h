@@ -115,6 +115,8 @@ class LaneRouter {
 
   TimePoint change_time_ = kInfinitePast;  ///< Of parent_, or when the lane became overdue.
   Urgency urgency_ = Urgency::kIdle;
+  Offset needed_offset_ = 0;
+  ConditionTimer idleness_;  ///< A stream has had no new byte for this lane.
   TimePoint sender_draw_time_ = kInfinitePast;
 };
 

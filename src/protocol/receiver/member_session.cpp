@@ -1,6 +1,7 @@
 #include "protocol/receiver/member_session.h"
 
 #include <set>
+#include <utility>
 
 #include "protocol/head/aggregation.h"
 #include "protocol/pull/pull_fetcher.h"
@@ -262,12 +263,16 @@ void MemberSession::poll_reports(PollTimer& timer) {
     if (!report_uplink_ || !(has_report_path(timer.now) || hears_sender)) return close_report_uplink();
   }
   if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
-  report_uplink_->poll({.is_dormant = is_dormant(timer.now)}, timer);
+  const bool is_idle = update_idleness(timer.now);
+  report_uplink_->poll({.is_dormant = is_dormant(timer.now), .is_idle = is_idle}, timer);
   reporter_.update_rate(fetcher_.get_estimate().rate);
   const ParentBinding& binding = report_uplink_->get_binding();
   if (pull_fetcher_ && binding.get_state() == ParentBinding::State::kBound)
     pull_fetcher_->set_packet_size(binding.get_packet_size(), binding.is_packet_size_final());
-  if (!reporter_.is_due(binding, is_dormant(timer.now), timer)) return;
+  const Duration interval = is_dormant(timer.now) ? kDormantInterval
+                            : is_idle             ? kMaxRenewalInterval
+                                                  : kHeartbeatInterval;
+  if (!reporter_.is_due(binding, interval, timer)) return;
 
   spool_full_.update(is_spool_unread(), timer.now);
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
@@ -284,6 +289,17 @@ void MemberSession::poll_reports(PollTimer& timer) {
   Summary summary = build_own_summary(timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
   reporter_.send(std::move(summary), binding, timer);
+}
+
+bool MemberSession::update_idleness(TimePoint now) {
+  const SenderState& sender = context_.sender;
+  const Offset end = std::max(sender.sent_end, replica_.get_received().get_upper_bound());
+  const bool is_unchanged = std::exchange(idle_end_, end) == end;
+  const bool is_settled = context_.is_stream() && is_unchanged && claimant_.is_admitted() &&
+                          std::min(sender.release_offset, replica_.get_status().durable_end) >= end;
+  // The sender takes a pause in its children's reports for an outage of its own.
+  return idleness_.update(is_settled, now) > kDormancyTimeout && has_report_path(now) &&
+         report_uplink_->get_binding().get_parent() != kSenderIndex;
 }
 
 Summary MemberSession::collect_child_summaries(const ParentBinding& binding, TimePoint now) {

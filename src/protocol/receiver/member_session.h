@@ -62,6 +62,8 @@ class MemberSession {
   void close_report_uplink();
   void poll_gateways(PollTimer& timer);
   void poll_reports(PollTimer& timer);
+  /// Returns StripeDemand::is_idle.
+  bool update_idleness(TimePoint now);
   Summary collect_child_summaries(const ParentBinding& binding, TimePoint now);
   Summary build_own_summary(TimePoint now) const;
   std::optional<HeadState> get_head_state(const Probe& probe, TimePoint now) const;
@@ -88,6 +90,8 @@ class MemberSession {
   RateFloorMonitor rate_floor_;
   TickMonitor tick_monitor_;
   ConditionTimer spool_full_;
+  ConditionTimer idleness_;
+  Offset idle_end_ = 0;
   TimePoint contact_time_;  ///< The last sign of the sender, or after the verdict of a parent.
   /// Set at the verdict. True if only the tick then showed a path to the sender.
   std::optional<bool> has_unordered_path_;

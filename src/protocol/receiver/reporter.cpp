@@ -34,12 +34,12 @@ void Reporter::update_rate(Rate rate) {
   is_urgent_ |= (is_decrease && (rate < sender_rate || rate < reported_rate_ * 0.7)) || is_increase;
 }
 
-bool Reporter::is_due(const ParentBinding& binding, bool is_dormant, PollTimer& timer) const {
+bool Reporter::is_due(const ParentBinding& binding, Duration interval, PollTimer& timer) const {
   const bool is_answered =
       binding.get_silence(timer.now) < kMaxUnansweredReportTime + 2 * binding.get_round_trip_time();
   if (binding.get_state() != ParentBinding::State::kBound || !is_answered) return false;
   if (has_urgent_change(binding) || repetition_count_ > 0) return timer.is_due(earliest_time_);
-  return timer.is_due(std::max(earliest_time_, report_time_ + (is_dormant ? kDormantInterval : kHeartbeatInterval)));
+  return timer.is_due(std::max(earliest_time_, report_time_ + interval));
 }
 
 void Reporter::send(Summary summary, const ParentBinding& binding, PollTimer& timer) {

@@ -12,7 +12,7 @@ class Reporter {
   void set_urgent() { is_urgent_ = true; }
   /// Makes the next report urgent if `rate` differs much from the one last reported.
   void update_rate(Rate rate);
-  bool is_due(const ParentBinding& binding, bool is_dormant, PollTimer& timer) const;
+  bool is_due(const ParentBinding& binding, Duration interval, PollTimer& timer) const;
   void send(Summary summary, const ParentBinding& binding, PollTimer& timer);
 
  private:

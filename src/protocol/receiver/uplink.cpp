@@ -331,6 +331,7 @@ Duration Uplink::get_renewal_interval(TimePoint now) const {
   const Duration quiet_interval = kMaxRenewalInterval - (phase % kQuietInterval + kQuietInterval) % kQuietInterval;
   Duration interval = std::clamp(std::max({round_trip_time, silence / 4, request_spacing_}),
                                  is_quiet ? quiet_interval : kHeartbeatInterval, kMaxRenewalInterval);
+  if (demand_.is_idle && silence == 0s) interval = kMaxRenewalInterval;
   if (demand_.is_dormant && (silence == 0s || silence > kDormantInterval)) interval = kDormantInterval;
 
   if (stripe_ != 0 || binding_.get_state() != ParentBinding::State::kRequested) return interval;

@@ -25,6 +25,7 @@ struct StripeDemand {
   bool is_slow = false;
   bool is_lagging = false;
   bool is_dormant = false;
+  bool is_idle = false;  ///< The stream has had no new bytes for kDormancyTimeout, and nothing awaits a report.
   GroupReception reception = GroupReception::kUnknown;
   double group_loss = 0;
   Duration repair_delay{};  ///< How long a gap may still be filled from elsewhere.
