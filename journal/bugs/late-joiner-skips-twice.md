@@ -11,6 +11,6 @@
   skipped twice: so short a sample gave margins of 0 to 104 kB where about 66 kB are needed. With twenty ticks, one seed
   remained, whose member had begun to fetch and was then overtaken by the trimming. The sent end also jumps with each
   burst, which would enlarge the gap of every late joiner. No estimate covers every delay, so a fix needs neighbours
-  that keep the entry segment for the joiner.
+  that keep the entry segment for the joiner. With [an archive](../stream-archives.md) that holds the bytes, a member does not skip at all.
 - **Cost:** None
 - **Test:** Both tests of `tests/unit/sim/late_join_test.cpp`, which are expected failures.

@@ -42,13 +42,22 @@ void run_stream_with_archives(WorldOptions options) {
   options.stream_rate = Rate::from_bytes(options.stream_size, kDuration);
   options.announcement.max_rate = random.draw_element({kUnlimitedRate, options.stream_rate * 2});
   options.announcement.min_rate = {};
+  // Members do not ask an archive that the roster omits.
+  bool has_changed_roster = false;
   World world(options);
+  world.add_send_filter([&](const Transmission& transmission) {
+    const auto* message = std::get_if<Message>(&transmission.content);
+    if (const auto* offer = message ? std::get_if<Offer>(&message->body) : nullptr)
+      has_changed_roster |=
+          offer->announcement.value.roster.size < world.get_cluster().get_topology()->encoded_roster.size();
+    return true;
+  });
   FaultInjector injector(world, random, false);
   injector.schedule_outages(random.draw_integer(0, 3));
   injector.schedule_host_losses(random.draw_integer(0, 3), kDuration);
   injector.run_faults(random.draw_integer(0, 5), kDuration);
   world.run_to_completion();
-  check_no_member_has_skipped(world);
+  if (!has_changed_roster) check_no_member_has_skipped(world);
 }
 
 }  // namespace treecast::sim

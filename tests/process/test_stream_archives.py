@@ -19,15 +19,6 @@ def content():
     return SeededBytes(STREAM.seed).read(STREAM.total_bytes)
 
 
-def write_roster(cluster, receivers, archive):
-    rows = [
-        f"{receiver.name},{receiver.address},{receiver.placement.site},{receiver.placement.rack},"
-        + ("archive" if receiver is archive else "compute")
-        for receiver in receivers
-    ]
-    cluster.roster_path.write_text("\n".join(["name,address,site,rack,role", *rows]))
-
-
 def restart_receiver(receiver, *options):
     receiver.kill()
     receiver.start(*options)
@@ -41,7 +32,7 @@ def test_long_absent_member_and_new_member_read_the_stream_from_its_start(start_
     )
     absent, new, witness, archive = (cluster.receivers[index] for index in (1, 16, 3, 22))
     restart_receiver(archive, "--stream-spool", "100MB")
-    write_roster(cluster, [receiver for receiver in cluster.receivers if receiver is not new], archive)
+    cluster.write_roster([receiver for receiver in cluster.receivers if receiver is not new], [archive])
     readers = [StreamReader(cluster, receiver, STREAM) for receiver in (absent, new)]
     sender, sender_input = cluster.start_stream(STREAM_NAME, *OPTIONS)
     sender_input.write(content[:MB])
@@ -53,7 +44,7 @@ def test_long_absent_member_and_new_member_read_the_stream_from_its_start(start_
     assert run_tail(cluster, witness)[:2] == (1, b"")
 
     absent.start()
-    write_roster(cluster, cluster.receivers, archive)
+    cluster.write_roster(cluster.receivers, [archive])
     run_treecast("reload", STREAM_NAME, "--stream", "--state-dir", sender.state_directory).check_returncode()
     wait_until(lambda: all(reader.get_offset() == return_offset for reader in readers), "both have caught up")
     wait_until(lambda: sender.get_status()["ejected_count"] == 0, "both are members")
@@ -73,7 +64,7 @@ def test_full_archive_without_a_reader_keeps_the_newest_bytes(start_cluster, con
         restart_receiver(receiver, "--stream-spool", SPOOL_BYTES, "--stream-retention", SPOOL_BYTES)
     archive_spool_bytes = 4 * SPOOL_BYTES
     restart_receiver(archive, "--stream-spool", archive_spool_bytes)
-    write_roster(cluster, cluster.receivers, archive)
+    cluster.write_roster(cluster.receivers, [archive])
     late.kill()
     sender, sender_input = cluster.start_stream(STREAM_NAME, *OPTIONS)
     sender_input.write(content)

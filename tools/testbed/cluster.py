@@ -123,12 +123,13 @@ class Cluster:
         """Returns a receiver, not started, that uses the address of `receiver` with another `name` or key."""
         return self._create_receiver(dataclasses.replace(receiver.placement, name=name), receiver.address, key_path)
 
-    def write_roster(self, receivers: Sequence[Receiver]) -> None:
+    def write_roster(self, receivers: Sequence[Receiver], archives: Sequence[Receiver] = ()) -> None:
         with self.roster_path.open("w") as roster:
             writer = csv.writer(roster, lineterminator="\n")
-            writer.writerow(["name", "address", "site", "rack"])
+            writer.writerow(["name", "address", "site", "rack", *(["role"] if archives else [])])
             for receiver in receivers:
-                writer.writerow([receiver.name, receiver.address, receiver.placement.site, receiver.placement.rack])
+                row = [receiver.name, receiver.address, receiver.placement.site, receiver.placement.rack]
+                writer.writerow([*row, "archive"] if receiver in archives else row)
 
     def get_receiver(self, name: str) -> Receiver:
         return next(receiver for receiver in self.receivers if receiver.name == name)

@@ -91,12 +91,14 @@ class StreamReader(_Endpoint):
             raise RuntimeError(f"exit code is {exit_code} at offset {self.get_offset()}: {self.tail.describe_log()}")
 
 
-def measure_latencies(producer: StreamProducer, readers: list[StreamReader]) -> dict[str, float]:
+def measure_latencies(
+    producer: StreamProducer, readers: list[StreamReader], start_time: float = 0, end_time: float = math.inf
+) -> dict[str, float]:
     """Returns percentiles, over the producer's writes, of the time until the slowest reader had the written bytes.
 
-    Every reader must have reached the producer's offset.
+    Only the writes from `start_time` to `end_time` count. Every reader must have reached the producer's offset.
     """
-    writes = producer.read_timeline()
+    writes = [write for write in producer.read_timeline() if start_time <= write.time <= end_time]
     latencies = [0.0] * len(writes)
     for reader in readers:
         times, offsets = zip(*reader.read_timeline())

@@ -4,9 +4,23 @@
 
 #include "known_bugs.h"
 #include "sim/fuzz/world.h"
+#include "wire/pull_records.h"
 
 namespace treecast::sim {
 namespace {
+
+/// True if `transmission` has the start of a record whose payload contains the log byte at `offset`.
+bool starts_record_with(const Transmission& transmission, Offset offset) {
+  const auto* packets = std::get_if<ConnectionPackets>(&transmission.content);
+  return packets && std::ranges::any_of(packets->pieces, [&](const StreamPiece& piece) {
+           const ByteView bytes = piece.data.bytes;
+           if (bytes.size() <= kRecordHeaderSize) return false;
+           const std::optional<PullReply> reply = decode_tagged<PullReply>(bytes.subspan(kRecordHeaderSize));
+           const auto payload_size = load_little_endian<uint32_t>(&bytes[sizeof(uint32_t)]);
+           return reply && load_little_endian<uint32_t>(bytes.data()) == bytes.size() - kRecordHeaderSize &&
+                  Range{reply->offset, reply->offset + payload_size}.contains(offset);
+         });
+}
 
 TEST(StreamFault, ImportedSpoolResumesWithAnotherKey) {
   World world({.version_count = 0, .stream_size = 200'000});
@@ -66,7 +80,8 @@ TEST(StreamFault, RestoredSenderWithANewKeyDetectsAForkAfterItHasResumed) {
 }
 
 TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap) {
-  const auto run_world = [](uint64_t seed) {
+  size_t drop_count = 0;
+  const auto run_world = [&](uint64_t seed) {
     World world({.cluster = {.seed = seed, .receiver_count = 3, .data_path = DataPath::kRelay},
                  .announcement = {.max_packet_size = kMinPacketSize,
                                   .run_size = compute_payload_size(kMinPacketSize, kIpAndUdpHeaderSize),
@@ -79,9 +94,9 @@ TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap)
     const Offset gap_offset = workload.get_session()->get_progress().sent_end;
     const TimePoint restore_time = world.get_time() + seed * 700ms;
     world.add_send_filter([&](const Transmission& transmission) {
-      const auto* data = std::get_if<DataRun>(&transmission.content);
-      return !data || world.get_time() >= restore_time ||
-             !Range{data->header.offset, data->header.offset + data->size}.contains(gap_offset);
+      const bool is_dropped = world.get_time() < restore_time && starts_record_with(transmission, gap_offset);
+      drop_count += is_dropped ? 1 : 0;
+      return !is_dropped;
     });
     world.run_for(restore_time - world.get_time());
     workload.restore_sender(backup);
@@ -89,6 +104,7 @@ TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap)
   };
 
   for (uint64_t seed = 1; seed <= 8; ++seed) EXPECT_NO_THROW(run_world(seed)) << "seed " << seed;
+  EXPECT_GT(drop_count, 0U);
 }
 
 // The members then make one common claim, and the sender must prove the fork for half of them.
