@@ -44,9 +44,7 @@ void HeaderFinder::handle_new_bytes(Range range) {
     mark_ready(boundary->first);
   }
   // A frame that is found before earlier ones could not copy their chunks.
-  if (!window_.get_skipped().empty()) return;
-  // Further frames would only join those that wait for a job.
-  if (!window_.has_memory_pressure(/*excluded_size=*/frames_.get_backlog_size())) return;
+  if (!window_.get_skipped().empty() || !window_.has_memory_pressure()) return;
   unscanned_.insert({range.begin / kScanCellSize, (range.end - 1) / kScanCellSize + 1});
 }
 

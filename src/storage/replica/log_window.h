@@ -85,10 +85,8 @@ class LogWindow {
   ByteSource discard_suspect_bytes(Range range);
 
   void set_capacity(uint64_t size) { capacity_ = size; }
-  /// True if the bytes that cannot be evicted, less `excluded_size`, take more than a quarter of the capacity.
-  bool has_memory_pressure(uint64_t excluded_size = 0) const {
-    return get_size() - cached_size_ > capacity_ / 4 + excluded_size;
-  }
+  /// True if the bytes that cannot be evicted take more than a quarter of the capacity.
+  bool has_memory_pressure() const { return get_size() - cached_size_ > capacity_ / 4; }
   void set_cache_begin(Offset offset) { cache_begin_ = offset; }
   /// Evicts verified bytes that are unlikely to be requested, or exceed the cache's limit.
   void evict_cache(TimePoint now);
