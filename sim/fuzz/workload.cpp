@@ -73,6 +73,7 @@ class Workload::SenderProcess final : public Process, private MembershipJournal 
   RosterQuorum quorum;
   std::optional<SenderSession> session;
   TransferChecker& checker;
+  const TimePoint start_time = cluster.get_time();
   bool is_cancelled = false;
 
  private:
@@ -219,6 +220,7 @@ void Workload::finish_sender(SenderProcess& process) {
   Node& node = sender_.get_node();
   const Verdict& verdict = *process.session->get_verdict();
   generation_floor_ = process.session->get_retry_generation().value_or(1);
+  check_ejection_excess(process);
   try {
     if (verdict.superseding_generation) process.state.advance_generation(*verdict.superseding_generation);
     // A restored sender may generate a label again. Like the real one, its next run then generates another.
@@ -242,6 +244,26 @@ void Workload::finish_sender(SenderProcess& process) {
   }
   node.kill();
   delay_next_run(context_.random.draw_duration(1ms, is_sole_sender() ? kRetryDelay : 10 * kRetryDelay));
+}
+
+void Workload::check_ejection_excess(const SenderProcess& process) const {
+  const std::string& failure = process.session->get_verdict()->failure;
+  // A label that lacks its majority has checks of its own.
+  if (!is_sole_sender() || failure.find("exceed --max-ejected") == std::string::npos ||
+      failure.find("; it was waiting") != std::string::npos || sender_.unhealthy_until >= process.start_time) {
+    return;
+  }
+  const Roster& roster = process.topologies.members->roster;
+  RangeSet healthy_members;
+  RangeSet published_members;
+  for (MemberIndex member = 0; member < roster.members.size(); ++member) {
+    const MemberRecord& record = process.session->get_members()[member];
+    const Machine& machine = context_.receivers[process.nodes.get_node(member)];
+    if (record.published_time) published_members.insert_value(member);
+    if (!record.is_ejected() && machine.unhealthy_until < process.start_time) healthy_members.insert_value(member);
+  }
+  if (is_majority(roster, healthy_members) && !is_majority(roster, published_members))
+    throw Violation("verdict: the push failed before its healthy majority had published: {}", failure);
 }
 
 void Workload::measure_stalls() {

@@ -104,6 +104,8 @@ class Workload : public DiskReader {
   class SenderProcess;
 
   void finish_sender(SenderProcess& process);
+  /// Demands that a push beyond --max-ejected has published at a majority, if one was healthy throughout.
+  void check_ejection_excess(const SenderProcess& process) const;
   void measure_stalls();
   /// Demands that an ejected member shows its notice while it and the sender are healthy.
   void check_notices();

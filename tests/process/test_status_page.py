@@ -169,7 +169,7 @@ def test_open_page_shows_how_the_run_ended(start_cluster, browser, ending, expec
     actions = {
         "delivery": absent.start,
         "ejection": lambda: eject_member(sender, absent.name),
-        "max_ejected": absent.kill,
+        "max_ejected": lambda: [receiver.kill() for receiver in cluster.receivers[1:]],
         "no_feedback": lambda: [receiver.kill() for receiver in cluster.receivers],
         "cancel": lambda: run_treecast("cancel", DATASET, "--state-dir", sender.state_directory),
         "sigterm": lambda: sender.send_signal(signal.SIGTERM),

@@ -35,7 +35,8 @@ def test_wait_on_an_ejected_member_fails_after_a_cancellation(cluster):
 
 def test_wait_fails_after_its_push_has_failed(cluster):
     sender, _ = start_slow_push(cluster, 30, "--version", "v1", "--max-ejected", "0", "--eject-after", "5s")
-    cluster.receivers[1].kill()
+    for receiver in cluster.receivers[1:]:  # A majority would still publish.
+        receiver.kill()
     assert sender.wait_for_exit(60) == 1
     result = subprocess.run(["timeout", "10", get_binary_path(), *build_wait_arguments(cluster.receivers[0])])
     assert result.returncode == 1

@@ -502,23 +502,40 @@ void SenderSession::apply_policy(TimePoint now) {
   std::erase_if(decisions.ejections,
                 [&](const Fault& fault) { return get_announcement().suppliers.contains_value(fault.member); });
   for (const MemberIndex member : decisions.readmissions) membership_.readmit(member);
-  if (exceeds_ejection_limit()) {
-    return fail(
-        fmt::format("{} earlier ejection(s) exceed --max-ejected ({}); resume with a higher limit, or remove the "
-                    "ejected members from the roster",
-                    membership_.get_ejected_count(), policy_.max_ejected_count),
-        now);
-  }
-  // A push that cannot eject them all ejects none, so that it can be resumed for the whole roster. A stream waits.
-  if (!context_.is_stream() && !membership_.can_eject(decisions.ejections)) {
-    const Fault& fault = decisions.ejections.front();
-    fail(fmt::format("ejecting {} more member(s) would exceed --max-ejected ({}); the first is {}: {}: {}",
-                     decisions.ejections.size(), policy_.max_ejected_count, context_.get_name(fault.member),
-                     to_string(fault.reason), fault.detail),
-         now);
-    return;
-  }
+  poll_excess(decisions.ejections, now);
+  if (excess_) return;
+  // A stream that cannot eject a member waits for it.
   for (const Fault& fault : decisions.ejections) membership_.eject(fault);
+}
+
+std::optional<std::string> SenderSession::describe_excess(const std::vector<Fault>& ejections) const {
+  if (exceeds_ejection_limit()) {
+    return fmt::format(
+        "{} earlier ejection(s) exceed --max-ejected ({}); resume with a higher limit, or remove the "
+        "ejected members from the roster",
+        membership_.get_ejected_count(), policy_.max_ejected_count);
+  }
+  if (context_.is_stream() || membership_.can_eject(ejections)) return std::nullopt;
+  const Fault& fault = ejections.front();
+  return fmt::format("ejecting {} more member(s) would exceed --max-ejected ({}); the first is {}: {}: {}",
+                     ejections.size(), policy_.max_ejected_count, context_.get_name(fault.member),
+                     to_string(fault.reason), fault.detail);
+}
+
+void SenderSession::poll_excess(const std::vector<Fault>& ejections, TimePoint now) {
+  std::optional<std::string> new_cause = excess_ ? std::nullopt : describe_excess(ejections);
+  if (new_cause) excess_.emplace(context_, members_, *new_cause);
+  if (!excess_) return;
+  excess_->record_faults(ejections);
+  // The label needs a majority of other rosters too, and a dataset's first push waits --eject-after for absent members.
+  const bool is_waiting = election_.is_waiting_for_majority();
+  const bool cannot_publish = excess_election_wait_.update(is_waiting, now) >= policy_.eject_after ||
+                              (is_waiting && !quorum_.is_majority(quorum_.get_answered_voters()));
+  if (std::optional<std::string> failure = cannot_publish ? excess_->get_cause() : excess_->find_failure()) {
+    fail(std::move(*failure), now);
+  } else if (new_cause) {
+    context_.write_log(LogLevel::kWarning, "the push will fail once the other members have published: {}", *new_cause);
+  }
 }
 
 void SenderSession::start_when_joined(PollTimer& timer) {
@@ -561,7 +578,7 @@ void SenderSession::release_confirmed_data(TimePoint now) {
   TREECAST_CHECK(context_.sender.release_offset <= release_offset && release_offset <= confirmed_end_);
   context_.sender.release_offset = release_offset;
   if (is_published && !verdict_ && !membership_.has_pending_decisions() && !(source.error && context_.is_stream()) &&
-      !exceeds_ejection_limit() && !quorum_.is_writing_roster(now) &&
+      !exceeds_ejection_limit() && !excess_ && !quorum_.is_writing_roster(now) &&
       context_.get_announcement().is_label_committed()) {
     TREECAST_CHECK(source.final_digest.has_value());
     verdict_ = Verdict{.is_delivered = true, .time = now};

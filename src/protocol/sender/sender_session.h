@@ -3,6 +3,7 @@
 #include "protocol/head/parent_role.h"
 #include "protocol/sender/absent_member_inviter.h"
 #include "protocol/sender/claim_ledger.h"
+#include "protocol/sender/ejection_excess.h"
 #include "protocol/sender/ejection_policy.h"
 #include "protocol/sender/label_election.h"
 #include "protocol/sender/membership.h"
@@ -109,6 +110,9 @@ class SenderSession final : public SenderOperation {
   void process_reports(TimePoint now);
   void advance_tick(TimePoint now);
   void apply_policy(TimePoint now);
+  /// Returns the cause if a push cannot stay within --max-ejected with these further ejections.
+  std::optional<std::string> describe_excess(const std::vector<Fault>& ejections) const;
+  void poll_excess(const std::vector<Fault>& ejections, TimePoint now);
   void start_when_joined(PollTimer& timer);
   void release_confirmed_data(TimePoint now);
   /// See RevocationProposal.
@@ -144,6 +148,8 @@ class SenderSession final : public SenderOperation {
   LeadershipCheck leadership_check_{context_, ledger_};
   std::optional<ResumeCheck> resume_check_;  ///< Set until it has passed.
   LabelElection election_;
+  std::optional<EjectionExcess> excess_;
+  ConditionTimer excess_election_wait_;
 
   SubtreeStatistics statistics_;
   std::vector<ConditionSet> conditions_;
