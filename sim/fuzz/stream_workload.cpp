@@ -197,6 +197,8 @@ SenderTransfer<SenderSource> StreamWorkload::open_transfer(SenderStore& state, c
 }
 
 TimePoint StreamWorkload::poll_source(SenderSource& source, TimePoint now) {
+  const bool is_concluded = get_session() && get_session()->get_announcement().phase == TransferPhase::kConcluded;
+  gate_checker_.record_release(is_concluded ? branches_.back().size() : source.get_stream_state().released_offset);
   auto& stream = static_cast<StreamSource&>(source);
   // The members have agreed. Unlike after a take-over, the producer replays the same bytes.
   if (is_restore_unchecked_) add_branch(restored_header_.value_or(FrameHeader{.kind = FrameKind::kTrailer}));
@@ -237,6 +239,12 @@ void StreamWorkload::run_applications() {
     consumers_[member].read_available_bytes();
     if (consumers_[member].has_met_gap() && produced_offset_ < branches_.back().size()) {
       late_members_[member] = context_.receivers[member].get_data_loss_count();
+    }
+    if (const std::optional<TransferSnapshot> snapshot = find_snapshot(member)) {
+      // A take-over can abandon released bytes only after disks were lost, or with another roster.
+      const bool keeps_released_bytes = count_data_losses() == 0 && !has_restored_sender_ && confirmed_offset_ > 0;
+      gate_checker_.check_member(member, context_.receivers[member], snapshot->announcement.transfer,
+                                 keeps_released_bytes ? &branches_.back() : nullptr);
     }
     reset_forked_member(member);
   }

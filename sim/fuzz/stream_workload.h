@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/fuzz/stream_consumer.h"
+#include "sim/fuzz/stream_gate_checker.h"
 #include "sim/fuzz/workload.h"
 
 namespace treecast::sim {
@@ -75,6 +76,7 @@ class StreamWorkload final : public Workload {
   bool is_input_closed_ = false;
   TimePoint next_burst_time_;
   std::deque<StreamConsumer> consumers_;
+  StreamGateChecker gate_checker_;
   /// For each member that was seen to lack bytes before the stream's end: its data loss count at that time.
   std::map<MemberIndex, uint64_t> late_members_;
 };
