@@ -1,5 +1,6 @@
 #!/bin/bash
 # Submits a job that starts only on nodes that hold a dataset version, and that protects the version from clean-up.
+# With --stream, the nodes must also have that stream up to the job's start, without a gap.
 # COMMAND finds the data in $TREECAST_PATH. $TREECAST_CONFIG overrides the path of the nodes' configuration file.
 set -euo pipefail
 shopt -s extglob
@@ -9,6 +10,13 @@ refuse_submission() {
   exit 2
 }
 
+label='[A-Za-z0-9][A-Za-z0-9._:+-]*'
+stream=
+if [[ ${1-} == --stream ]] && (($# > 1)); then
+  stream=$2
+  [[ $stream =~ ^$label$ ]] || refuse_submission "'$stream' is not a valid name of a stream"
+  shift 2
+fi
 dataset=${1-}
 version=${2-}
 sbatch_options=()
@@ -17,12 +25,11 @@ while (($# > 2)) && [[ $3 != -- ]]; do
   shift
 done
 if (($# < 4)); then
-  echo "usage: $0 DATASET VERSION [SBATCH_OPTION...] -- COMMAND..." >&2
+  echo "usage: $0 [--stream STREAM] DATASET VERSION [SBATCH_OPTION...] -- COMMAND..." >&2
   exit 2
 fi
 shift 3
 
-label='[A-Za-z0-9][A-Za-z0-9._:+-]*'
 [[ $dataset@$version =~ ^$label@$label$ ]] || refuse_submission "'$dataset' or '$version' is not a valid name or label"
 
 # sbatch accepts abbreviated long options, and short options after flags.
@@ -49,9 +56,10 @@ with node counts, nested parentheses, or brackets other than 'a&[b|c]'"
 fi
 
 # sbatch and srun split their command lines at each ":", so every argument passes through them with a prefix.
-set -- "$dataset" --version "$version" --config "${TREECAST_CONFIG:-/etc/treecast/treecast.toml}" -- "$@"
+set -- "$dataset" --version "$version" ${stream:+--stream "$stream" --through latest} \
+  --config "${TREECAST_CONFIG:-/etc/treecast/treecast.toml}" -- "$@"
 # Slurm rejects a constraint that no node satisfies yet, so sync_features.py adds it later and releases the job.
-exec sbatch "${sbatch_options[@]}" --hold --comment "$dataset@$version" /dev/stdin "${@/#/_}" <<'END'
+exec sbatch "${sbatch_options[@]}" --hold --comment "$dataset@$version${stream:+@$stream}" /dev/stdin "${@/#/_}" <<'END'
 #!/bin/sh
 exec srun --export=ALL /bin/sh -c 'for argument; do shift; set -- "$@" "${argument#_}"; done
   exec treecast wait --timeout 15m "$@"' sh "$@"

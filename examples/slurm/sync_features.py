@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Gives each Slurm node the feature DATASET@VERSION while it holds that version, and releases the jobs that need it.
 
+A node also gets DATASET@VERSION@STREAM while it has the stream with that base without a gap or a large lag.
 Polls `treecast inventory`. Run one instance, as root or as SlurmUser. Roster names must equal node names.
 """
 
@@ -12,23 +13,33 @@ import secrets
 import subprocess
 import time
 from collections import defaultdict
+from typing import Any
 
 Node = tuple[str, ...]  # The name, the available features and the active features.
 
 
-def query_open_gates(roster_path: str, key_path: str) -> dict[str, set[str]]:
-    """Returns DATASET@VERSION of the open job gates of each member that answers."""
-    output = subprocess.check_output(["treecast", "inventory", "--roster", roster_path, "--key", key_path, "--json"])
-    return {
-        member["name"]: {
-            f"{dataset['name']}@{version['version']}"
-            for dataset in member["datasets"]
-            for version in dataset["versions"]
-            if version["gate_open"]
-        }
-        for member in json.loads(output)["members"]
-        if member["reachable"]
+def list_member_features(member: dict[str, Any]) -> set[str]:
+    """Returns DATASET@VERSION of the member's open job gates, and DATASET@VERSION@STREAM of their intact streams."""
+    versions = {
+        f"{dataset['name']}@{version['version']}"
+        for dataset in member["datasets"]
+        for version in dataset["versions"]
+        if version["gate_open"]
     }
+    features = set(versions)
+    for stream in member["streams"]:
+        bases = set(stream["ended_bases"])
+        if not (stream["gap"] or stream["lagging"] or stream["state"] in ("ejected", "failed")):
+            bases.add(stream["base"])
+        features.update(f"{base}@{stream['name']}" for base in bases & versions)
+    return features
+
+
+def query_open_gates(roster_path: str, key_path: str) -> dict[str, set[str]]:
+    """Returns the features of each member that answers."""
+    output = subprocess.check_output(["treecast", "inventory", "--roster", roster_path, "--key", key_path, "--json"])
+    members = json.loads(output)["members"]
+    return {member["name"]: list_member_features(member) for member in members if member["reachable"]}
 
 
 def read_rows(command: list[str], fields: list[str]) -> list[tuple[str, ...]]:
@@ -70,10 +81,10 @@ def update_nodes(nodes: list[Node], open_gates: dict[str, set[str]]) -> None:
     if not open_gates:
         logging.warning("no member answers; the features stay as they are")
         return
-    fleet_features = set().union(*open_gates.values())
+    fleet_features = {feature for features in open_gates.values() for feature in features if feature.count("@") == 1}
     updates = defaultdict(list)
     for node, available, active in nodes:
-        # Gates stay open while a receiver is down, but it may have missed a revocation.
+        # Gates stay open while a receiver is down, but it may have missed a revocation, and its streams lag.
         features = open_gates.get(node, fleet_features.intersection(active.split(",")))
         expected = replace_features(available, features), replace_features(active, features)
         if expected != (available, active):

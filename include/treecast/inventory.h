@@ -2,6 +2,7 @@
 
 // What each member holds right now. Field names equal the JSON names in docs/json.md.
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -13,11 +14,14 @@
 
 namespace treecast {
 
+constexpr std::chrono::seconds kDefaultMaxLag{30};
+
 struct InventoryOptions {
   std::filesystem::path roster_file;
   std::filesystem::path key_file;  ///< sender.key or receiver.key. Every key in the file is tried.
   std::string name;                ///< Selects one dataset or stream. Empty for all.
   std::stop_token stop_token;      ///< A stop request ends the query; members that have not answered are unreachable.
+  std::chrono::nanoseconds max_lag = kDefaultMaxLag;  ///< See StreamInventory::lagging.
 };
 
 struct VersionInventory {
@@ -49,6 +53,13 @@ struct StreamInventory {
   uint64_t durable_offset = 0;
   std::optional<std::string> base;  ///< "DATASET@LABEL".
   uint64_t generation = 0;          ///< See TransferStatus.
+  std::optional<StreamGap> gap;
+  double lag_s = 0;        ///< See StreamProgress.
+  uint64_t lag_bytes = 0;  ///< The sender's input that is not durable here, as far as the member has heard.
+  /// lag_s exceeds InventoryOptions::max_lag, or the member has yet to fetch bytes that the sender has released.
+  bool lagging = false;
+  /// The kept versions, as "DATASET@LABEL", whose replaced stream the member has received to its end, without a gap.
+  std::vector<std::string> ended_bases;
 };
 
 struct KeyInventory {
@@ -85,6 +96,9 @@ bool has_open_gate(const MemberInventory& member, const std::string& dataset, co
 /// Returns the checksum of that version if has_open_gate().
 std::optional<std::string> find_open_checksum(const MemberInventory& member, const std::string& dataset,
                                               const std::string& version);
+
+/// For example "receiving, base grch38@v1, gap from offset 10 to 20, lagging".
+std::string describe_stream(const StreamInventory& stream);
 
 std::string format_json(const FleetInventory& inventory);
 

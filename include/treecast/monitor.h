@@ -6,6 +6,7 @@
 #include <string>
 
 #include "treecast/error.h"
+#include "treecast/inventory.h"
 
 namespace treecast {
 
@@ -15,6 +16,7 @@ struct MonitorOptions {
   std::filesystem::path state_directory;  ///< The senders'. Default: get_default_state_directory().
   std::string metrics_address;            ///< "host:port" or "[v6]:port".
   std::chrono::nanoseconds inventory_interval = std::chrono::seconds(30);
+  std::chrono::nanoseconds max_lag = kDefaultMaxLag;  ///< See StreamInventory::lagging.
 };
 
 /// Serves the live page and the metrics of every transfer in a state directory, and of the fleet's inventory.

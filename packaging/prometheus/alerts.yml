@@ -103,6 +103,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} members lack the latest version of {{ $labels.name }}. The monitor's page lists them."
+      - alert: TreecastStreamGap
+        expr: treecast_inventory_stream_gap_bytes
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has lost part of {{ $labels.name }}, and starts no job on it until the next base."
+      # Without a sender every member lags, and TreecastSendFailed fires instead.
+      - alert: TreecastStreamLag
+        expr: >
+          treecast_inventory_stream_lag_seconds
+          unless ignoring (member, state) treecast_send_state{state=~"failed|interrupted|unresponsive"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is {{ $value | humanizeDuration }} behind on {{ $labels.name }}. Run treecast status there."
       - alert: TreecastMembersUnreachable
         expr: treecast_inventory_unreachable_members > 0
         for: 15m

@@ -243,3 +243,25 @@ tests:
           - exp_labels: {severity: critical, instance: failing}
             exp_annotations:
               summary: The monitor failing is down or cannot read its inputs, so failed pushes raise no alert.
+
+  - interval: 30s
+    input_series:
+      - {series: 'treecast_inventory_stream_gap_bytes{kind="stream", name="updates", member="an0001"}', values: 9+0x20}
+      - {series: 'treecast_inventory_stream_lag_seconds{kind="stream", name="updates", member="an0002"}', values: 90+0x20}
+      - {series: 'treecast_inventory_stream_lag_seconds{kind="stream", name="stopped", member="an0002"}', values: 90+0x20}
+      - {series: 'treecast_send_state{kind="stream", name="updates", state="sending"}', values: 1+0x20}
+      - {series: 'treecast_send_state{kind="stream", name="stopped", state="interrupted"}', values: 1+0x20}
+    alert_rule_test:
+      - alertname: TreecastStreamGap
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: stream, name: updates, member: an0001}
+            exp_annotations:
+              summary: an0001 has lost part of updates, and starts no job on it until the next base.
+      - {alertname: TreecastStreamLag, eval_time: 4m, exp_alerts: []}
+      - alertname: TreecastStreamLag
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: stream, name: updates, member: an0002}
+            exp_annotations:
+              summary: an0002 is 1m 30s behind on updates. Run treecast status there.

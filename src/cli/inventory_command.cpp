@@ -38,6 +38,8 @@ void add_inventory_command(CLI::App& application) {
   add_version_option(command, arguments->expected_label,
                      "Exit with 1 unless every member answers and has an open gate for this label, with one checksum",
                      "--expect");
+  add_duration_option(command, "--max-lag", arguments->options.max_lag,
+                      "A stream's member that is further behind is lagging (default: 30s)");
   command.add_flag("--json", arguments->is_json, "Print JSON, with every member");
   set_command_action(command, [arguments] { return run_inventory(*arguments); });
 }

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/units.h"
 #include "cli/status_text.h"
 #include "treecast/logging.h"
 
@@ -37,10 +38,23 @@ std::string describe_dataset(const std::string& name, const MemberInventory& mem
   return kept_versions.empty() ? state : fmt::format("{}; keeps {}", state, fmt::join(kept_versions, ", "));
 }
 
-std::string describe_stream(const std::string& name, const MemberInventory& member) {
+std::string describe_member_stream(const std::string& name, const MemberInventory& member) {
   const auto stream = std::ranges::find(member.streams, name, &StreamInventory::name);
-  if (stream == member.streams.end()) return "none";
-  return stream->base ? stream->state + ", base " + *stream->base : stream->state;
+  return stream == member.streams.end() ? "none" : describe_stream(*stream);
+}
+
+/// Names every such member, even if most members are among them.
+std::string format_gaps_and_lags(const FleetInventory& inventory) {
+  std::string text;
+  for (const MemberInventory& member : inventory.members) {
+    for (const StreamInventory& stream : member.streams) {
+      if (!stream.gap && !stream.lagging) continue;
+      text += escape_text(fmt::format("  {}: stream {}: {}", member.name, stream.name, describe_stream(stream)));
+      if (stream.lagging) text += fmt::format(" by {:.0f} s and {}", stream.lag_s, format_size(stream.lag_bytes));
+      text += "\n";
+    }
+  }
+  return text.empty() ? text : "\ngaps and lags:\n" + text;
 }
 
 std::string describe_audit(const MemberInventory& member) {
@@ -79,7 +93,7 @@ std::map<std::string, Classifier> list_subjects(const FleetInventory& inventory,
       subjects.try_emplace("dataset " + dataset.name, std::bind_front(describe_dataset, dataset.name));
     }
     for (const StreamInventory& stream : member.streams) {
-      subjects.try_emplace("stream " + stream.name, std::bind_front(describe_stream, stream.name));
+      subjects.try_emplace("stream " + stream.name, std::bind_front(describe_member_stream, stream.name));
     }
   }
   if (subjects.size() == 1 && !name.empty()) subjects[name] = std::bind_front(describe_dataset, name);
@@ -141,7 +155,7 @@ std::string format_inventory_text(const FleetInventory& inventory, const std::st
   for (const auto& [description, names] : exceptions) {
     text += fmt::format("  {}: {}\n", escape_text(description), format_names(names));
   }
-  return text;
+  return text + format_gaps_and_lags(inventory);
 }
 
 }  // namespace treecast

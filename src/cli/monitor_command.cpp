@@ -19,6 +19,8 @@ void add_monitor_command(CLI::App& application) {
       ->required();
   add_state_directory_option(command, options->state_directory);
   add_duration_option(command, "--interval", options->inventory_interval, "Between two inventories (default: 30s)");
+  add_duration_option(command, "--max-lag", options->max_lag,
+                      "A stream's member that is further behind is lagging (default: 30s)");
   set_command_action(command, [options] {
     std::signal(SIGPIPE, SIG_IGN);  // A closed log must not stop the monitor.
     std::signal(SIGHUP, SIG_IGN);   // Each inventory reads the roster and the key again.

@@ -55,6 +55,8 @@ std::string format_transfer(const TransferStatus& transfer) {
   std::string text = fmt::format("{}: {}, {} durable\n", format_title(transfer.kind, transfer.name, transfer.version),
                                  transfer.state, format_size(transfer.durable_offset));
   if (transfer.base) text += "  base: " + escape_text(*transfer.base) + "\n";
+  if (const std::optional<StreamGap> gap = transfer.stream ? transfer.stream->gap : std::nullopt)
+    text += fmt::format("  gap: from offset {} to {}\n", gap->begin_offset, gap->end_offset);
   if (transfer.ejection_reason) text += "  ejection reason: " + *transfer.ejection_reason + "\n";
   if (!transfer.detail.empty()) text += "  " + escape_text(transfer.detail) + "\n";
   if (transfer.state != "receiving") return text;

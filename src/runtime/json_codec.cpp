@@ -66,7 +66,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_ope
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,
                                    transfer_state, transfer_generation, transfer_partial, fleet_version,
                                    fleet_generation, predecessor_generation, predecessor_partial)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset, base, generation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamInventory, name, state, durable_offset, base, generation, gap, lag_s,
+                                   lag_bytes, lagging, ended_bases)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyInventory, public_key, scope)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberInventory, name, address, site, rack, reachable, error, software_version,
                                    datasets, streams, retired_datasets, audit, keys, capabilities)

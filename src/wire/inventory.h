@@ -31,10 +31,17 @@ struct InventoryEntry {
   uint64_t fleet_generation = 0;
   uint64_t predecessor_generation = 0;  ///< See DatasetInventory.
   bool is_predecessor_partial = false;
+  /// These are for streams. See StreamProgress and StreamInventory.
+  Range gap;
+  uint64_t lag_ms = 0;
+  uint64_t sender_offset = 0;
+  uint64_t released_offset = 0;
+  std::vector<std::string> ended_bases;
 
   void visit_fields(auto& visit) {
     visit(name, versions, transfer_label, transfer_state, durable_offset, base, transfer_generation,
-          is_transfer_partial, fleet_label, fleet_generation, predecessor_generation, is_predecessor_partial);
+          is_transfer_partial, fleet_label, fleet_generation, predecessor_generation, is_predecessor_partial, gap,
+          lag_ms, sender_offset, released_offset, ended_bases);
   }
 };
 

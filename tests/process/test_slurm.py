@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 from installation import run_command
+from stream_gate_support import start_stream_with_gap
+from stream_support import STREAM_NAME
 from support import DATASET, generate_source, probe_gate
 
 from tools.testbed.layout import SENDER_NAME
@@ -86,11 +88,12 @@ class Slurm:
         options = ["--version", version, "--eject-after", "5s"]
         self.cluster.start_send(source, DATASET, *options).wait_for_report(expected_exit_code)
 
-    def submit_job(self, source, version, *options):
+    def submit_job(self, source, version, *options, stream=None):
         """The job compares its node's copy with `source` and prints the node's name."""
         command = ["sh", "-c", 'diff -r "$TREECAST_PATH" "$0" && echo "$SLURMD_NODENAME"', source]
         options += ("--parsable", "--output=%j.out", f"--error={self.cluster.log_directory}/job-%j.log")
-        return self.run_client(EXAMPLE_DIRECTORY / "submit_job.sh", DATASET, version, *options, "--", *command)
+        script = [EXAMPLE_DIRECTORY / "submit_job.sh", *(["--stream", stream] if stream else [])]
+        return self.run_client(*script, DATASET, version, *options, "--", *command)
 
     def get_job_state(self, job_id):
         return self.run_client("squeue", "--noheader", "--states=all", "--jobs", job_id, "--format=%T %r")
@@ -128,6 +131,21 @@ def test_job_starts_only_on_nodes_that_hold_its_version(slurm):
 
     late_receiver.start()
     assert slurm.wait_for_job(three_node_job) == names
+
+
+def test_job_that_needs_the_stream_avoids_a_node_with_a_gap_or_without_a_receiver(start_cluster):
+    cluster = start_cluster(data_path=DataPath.MULTICAST, receiver_options=("--stream-spool", "2MB"))
+    names = [receiver.name for receiver in cluster.receivers]
+    start_stream_with_gap(cluster)  # At the node that Slurm would choose first.
+    slurm = Slurm(cluster)
+    source = cluster.directory / "source1"
+    assert slurm.wait_for_job(slurm.submit_job(source, "v1", "--nodes=2", stream=STREAM_NAME)) == names[1:]
+    assert slurm.wait_for_job(slurm.submit_job(source, "v1", "--nodes=3")) == names
+
+    cluster.receivers[1].kill()
+    command = ["sinfo", "--noheader", "--format=%b", "--nodes", names[1]]
+    wait_until(lambda: slurm.run_client(*command) == f"ssd,{DATASET}@v1", "the node has lost the stream's feature")
+    assert slurm.wait_for_job(slurm.submit_job(source, "v1", stream=STREAM_NAME)) == names[2:]
 
 
 def test_features_follow_clean_up_and_return_after_reconfiguration(slurm):

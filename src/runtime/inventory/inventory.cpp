@@ -65,13 +65,28 @@ DatasetInventory convert_dataset(const InventoryEntry& entry) {
   return dataset;
 }
 
+StreamInventory convert_stream(const InventoryEntry& entry, Duration max_lag) {
+  const double lag_s = static_cast<double>(entry.lag_ms) / std::milli::den;
+  return {.name = entry.name,
+          .state = entry.transfer_state,
+          .durable_offset = entry.durable_offset,
+          .base = entry.base,
+          .generation = entry.transfer_generation,
+          .gap = entry.gap.empty() ? std::nullopt : std::optional(StreamGap{entry.gap.begin, entry.gap.end}),
+          .lag_s = lag_s,
+          .lag_bytes = Range{entry.durable_offset, entry.sender_offset}.size(),
+          .lagging = lag_s > to_seconds(max_lag) || (lag_s > 0 && entry.durable_offset < entry.released_offset),
+          .ended_bases = entry.ended_bases};
+}
+
 bool is_named_member(const Roster& roster, MemberIndex index, const Inventory& inventory) {
   if (const auto exact_match = roster.find_member(inventory.member_name)) return exact_match == index;
   return ReceiverName(inventory.member_name, inventory.is_host_name)
       .may_match(NameHash::compute(roster.members[index].name));
 }
 
-MemberInventory convert_result(const Roster& roster, MemberIndex index, const InventorySession::Result& result) {
+MemberInventory convert_result(const Roster& roster, MemberIndex index, const InventorySession::Result& result,
+                               Duration max_lag) {
   const Member& member = roster.members[index];
   MemberInventory output{member.name, member.address.to_string(), roster.site_names[member.site],
                          roster.rack_names[member.rack]};
@@ -93,10 +108,7 @@ MemberInventory convert_result(const Roster& roster, MemberIndex index, const In
   output.capabilities = inventory.capabilities;
   for (const InventoryKey& key : inventory.keys)
     output.keys.push_back({format_digest(key.public_key), key.scope_patterns});
-  for (const InventoryEntry& stream : inventory.streams) {
-    output.streams.push_back(
-        {stream.name, stream.transfer_state, stream.durable_offset, stream.base, stream.transfer_generation});
-  }
+  for (const InventoryEntry& stream : inventory.streams) output.streams.push_back(convert_stream(stream, max_lag));
   return output;
 }
 
@@ -105,6 +117,7 @@ MemberInventory convert_result(const Roster& roster, MemberIndex index, const In
 FleetInventory query_inventory(const InventoryOptions& options) {
   const TimePoint start_time = TimePoint::clock::now();
   if (!options.name.empty()) check_label("name", options.name);
+  if (options.max_lag <= 0s) throw UsageError("--max-lag must be above 0s");
   const std::vector<ReceiverKey> keys = parse_key_file(options.key_file, parse_keys_of_either_kind);
   const Roster roster =
       parse_input_file("--roster", options.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
@@ -112,9 +125,15 @@ FleetInventory query_inventory(const InventoryOptions& options) {
   const InventorySession& session = client.run_session(options.stop_token);
   FleetInventory inventory{to_seconds(TimePoint::clock::now() - start_time)};
   for (MemberIndex index = 0; index < roster.members.size(); ++index) {
-    inventory.members.push_back(convert_result(roster, index, session.get_result(index)));
+    inventory.members.push_back(convert_result(roster, index, session.get_result(index), options.max_lag));
   }
   return inventory;
+}
+
+std::string describe_stream(const StreamInventory& stream) {
+  std::string text = stream.base ? stream.state + ", base " + *stream.base : stream.state;
+  if (stream.gap) text += fmt::format(", gap from offset {} to {}", stream.gap->begin_offset, stream.gap->end_offset);
+  return stream.lagging ? text + ", lagging" : text;
 }
 
 bool has_open_gate(const MemberInventory& member, const std::string& dataset, const std::string& version) {

@@ -7,6 +7,7 @@
 #include "storage/dataset/version_gate.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/records/transfer_records.h"
+#include "storage/stream/stream_history.h"
 #include "treecast/data_directory.h"
 #include "treecast/error.h"
 
@@ -40,6 +41,36 @@ void read_predecessor(const Catalog& catalog, const Path& data_directory, Invent
   if (!catalog.is_current(dataset.name, predecessor.transfer.version)) return;
   dataset.predecessor_generation = predecessor.generation;
   dataset.is_predecessor_partial = predecessor.scope == TransferScope::kPartial;
+}
+
+void add_stream_progress(const StreamProgress& progress, InventoryEntry& stream) {
+  if (progress.gap) stream.gap = {progress.gap->begin_offset, progress.gap->end_offset};
+  stream.lag_ms = static_cast<uint64_t>(progress.lag_s * std::milli::den);
+  stream.sender_offset = progress.sender_offset;
+  stream.released_offset = progress.released_offset;
+}
+
+std::vector<std::string> list_ended_bases(const Catalog& catalog, const Path& data_directory,
+                                          const InventoryEntry& stream) {
+  const Path directory = get_spool_directory(data_directory, stream.name);
+  std::map<std::string, TransferId> latest_ids;
+  for (const StreamHistory::Entry& entry :
+       StreamHistory::load(get_posix_file_system(), get_history_path(directory)).entries) {
+    if (entry.base != stream.base && !entry.base.empty()) latest_ids[entry.base] = entry.transfer_id;
+  }
+  std::vector<std::string> bases;
+  for (const std::string& dataset : latest_ids.empty() ? std::vector<std::string>() : catalog.list_datasets()) {
+    const auto first = latest_ids.lower_bound(dataset + "@");
+    if (first == latest_ids.end() || !first->first.starts_with(dataset + "@")) continue;
+    for (const PublishedVersion& version : catalog.list_versions(dataset)) {
+      const auto entry = latest_ids.find(dataset + "@" + version.record.transfer.version);
+      if (entry == latest_ids.end()) continue;
+      const StreamReceipt receipt =
+          load_stream_receipt({get_posix_file_system(), directory, entry->second}, std::nullopt);
+      if (receipt.has_ended && receipt.covers(receipt.released_offset)) bases.push_back(entry->first);
+    }
+  }
+  return bases;
 }
 
 /// Sets the fleet-wide version of each of `datasets`, and returns the retired datasets of which nothing else remains.
@@ -76,6 +107,7 @@ Inventory collect_local_inventory(const std::filesystem::path& data_directory, c
              transfer.version,        transfer.state,
              transfer.durable_offset, transfer.base,
              transfer.generation,     transfer.partial};
+    if (transfer.stream) add_stream_progress(*transfer.stream, entry);
   }
   try {
     const Catalog catalog(get_posix_file_system(), data_directory);
@@ -85,6 +117,8 @@ Inventory collect_local_inventory(const std::filesystem::path& data_directory, c
       datasets[dataset].versions = list_versions(catalog, {.data_directory = data_directory, .name = dataset});
       read_predecessor(catalog, data_directory, datasets[dataset]);
     }
+    for (InventoryEntry& stream : inventory.streams)
+      stream.ended_bases = list_ended_bases(catalog, data_directory, stream);
     inventory.retired_datasets = read_desired_states(data_directory, name, datasets);
   } catch (const Error& error) {
     return {status.name, error.what()};

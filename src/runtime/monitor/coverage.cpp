@@ -121,11 +121,12 @@ Coverage compute_stream_coverage(const FleetInventory& inventory, const std::str
   return {std::nullopt, list_holdings(inventory, [&](const MemberInventory& member) {
             const StreamInventory* stream = find_entry(member.streams, name);
             if (stream == nullptr) return create_holding(false, "no data");
-            const std::string detail = stream->base ? stream->state + ", base " + *stream->base : stream->state;
+            const std::string detail = describe_stream(*stream);
             // Release 0.2.0 reports no generations.
             if (stream->generation != 0 && stream->generation < latest_generation)
               return create_holding(false, detail + ", of an earlier run");
-            return create_holding(stream->state == "receiving" || stream->state == "complete", detail);
+            const bool is_following = stream->state == "receiving" || stream->state == "complete";
+            return create_holding(is_following && !stream->gap && !stream->lagging, detail);
           })};
 }
 

@@ -31,7 +31,7 @@ Coverage compute_dataset_coverage(const FleetInventory& inventory, const std::st
 /// has followed it.
 std::optional<uint64_t> find_delivery_generation(const FleetInventory& inventory, const std::string& name);
 
-/// A member is up to date while it receives the stream, or once it has all of it.
+/// A member is up to date while it receives the stream, or once it has all of it, unless it has a gap or lags.
 Coverage compute_stream_coverage(const FleetInventory& inventory, const std::string& name);
 
 /// True if the latest run of `history` did not deliver, and most reachable members follow another sender's later run.

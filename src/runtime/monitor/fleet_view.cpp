@@ -89,6 +89,22 @@ void add_version_metrics(const FleetInventory& inventory, MetricSet& metrics) {
   }
 }
 
+/// Only the affected members have a series.
+void add_stream_metrics(const FleetInventory& inventory, MetricSet& metrics) {
+  for (const MemberInventory& member : inventory.members) {
+    for (const StreamInventory& stream : member.streams) {
+      const MetricLabels labels{{"kind", "stream"}, {"name", stream.name}, {"member", member.name}};
+      if (stream.gap) {
+        metrics.add_gauge("inventory_stream_gap_bytes", "From the first to the last byte that the member has lost",
+                          labels, stream.gap->end_offset - stream.gap->begin_offset);
+      }
+      if (stream.lagging)
+        metrics.add_gauge("inventory_stream_lag_seconds", "How far a lagging member is behind the sender", labels,
+                          stream.lag_s);
+    }
+  }
+}
+
 }  // namespace
 
 FleetView::FleetView(std::vector<TransferHistory> histories, std::shared_ptr<const InventorySample> inventory,
@@ -160,6 +176,7 @@ std::string FleetView::format_metrics() const {
     metrics.add_gauge("inventory_unreachable_members", "Members that did not answer", {},
                       std::ranges::count(members, false, &MemberInventory::reachable));
     add_version_metrics(inventory_->fleet, metrics);
+    add_stream_metrics(inventory_->fleet, metrics);
   }
   for (const auto& [key, transfer] : transfers_) {
     const MetricLabels labels{{"kind", transfer.kind}, {"name", transfer.name}};

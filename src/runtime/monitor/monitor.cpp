@@ -28,8 +28,10 @@ MonitorOptions validate_options(MonitorOptions options) {
   // A query that is already stopped only reads the roster and the key.
   const std::stop_source stop_source;
   stop_source.request_stop();
-  query_inventory(
-      {.roster_file = options.roster_file, .key_file = options.key_file, .stop_token = stop_source.get_token()});
+  query_inventory({.roster_file = options.roster_file,
+                   .key_file = options.key_file,
+                   .stop_token = stop_source.get_token(),
+                   .max_lag = options.max_lag});
   return options;
 }
 
@@ -104,8 +106,10 @@ class Monitor::Implementation {
           .started_at = format_timestamp(std::chrono::system_clock::now()), .start_time = TimePoint::clock::now()});
       std::optional<std::string> failure;
       try {
-        sample->fleet = query_inventory(
-            {.roster_file = options_.roster_file, .key_file = options_.key_file, .stop_token = stop_token});
+        sample->fleet = query_inventory({.roster_file = options_.roster_file,
+                                         .key_file = options_.key_file,
+                                         .stop_token = stop_token,
+                                         .max_lag = options_.max_lag});
       } catch (const Error& error) {
         failure = fmt::format("Cannot take the inventory: {}", error.what());
         write_log(LogSeverity::kWarning, *failure);
