@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "base/address_hash.h"
-#include "protocol/connection/packet.h"
+#include "protocol/connection/packet_path.h"
 #include "protocol/transport.h"
 #include "sim/core/link.h"
 #include "sim/core/random.h"
@@ -36,6 +36,8 @@ struct Transmission {
   Destination::Scope scope = Destination::Scope::kUnicast;
   NodeIndex destination = 0;  ///< For kUnicast.
   TransferId group = 0;       ///< For the other scopes.
+  TransferId channel_id = 0;
+  std::optional<ConnectionEnd> connection_end;  ///< Of the source, for ConnectionPackets. The acceptor serves the log.
   PacketRun wire_sizes;
   std::variant<Message, DataRun, ConnectionPackets> content;
 };

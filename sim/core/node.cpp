@@ -25,7 +25,7 @@ PacketRun divide_into_packets(uint64_t size, uint32_t payload_size, uint32_t ove
 /// Carries packets without encoding or encrypting them.
 class Node::Path final : public PacketPath {
  public:
-  Path(Node& node, const Destination& peer) : node_(node), peer_(peer) {}
+  Path(Node& node, const Destination& peer, ConnectionEnd end) : node_(node), peer_(peer), end_(end) {}
 
   Bytes get_hello() const override { return {}; }
   bool accept_hello(ByteView /*hello*/) override { return true; }
@@ -37,6 +37,7 @@ class Node::Path final : public PacketPath {
                                                   : divide_into_packets(packets.stream_size, packets.segment_size,
                                                                         kPacketOverhead + kLinkOverhead);
     transmission->content = packets;
+    transmission->connection_end = end_;
     node_.send_transmission(peer_, std::move(transmission));
   }
   bool send_data(const ConnectionPackets& packets) override {
@@ -48,6 +49,7 @@ class Node::Path final : public PacketPath {
  private:
   Node& node_;
   Destination peer_;
+  ConnectionEnd end_;
 };
 
 Node::Node(Network& network, Domain& domain, Processor& processor, std::string name, const Address& address,
@@ -282,8 +284,8 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
   return true;
 }
 
-std::unique_ptr<PacketPath> Node::create_path(const Destination& peer, ConnectionEnd /*end*/, ConnectionId /*id*/) {
-  return std::make_unique<Path>(*this, peer);
+std::unique_ptr<PacketPath> Node::create_path(const Destination& peer, ConnectionEnd end, ConnectionId /*id*/) {
+  return std::make_unique<Path>(*this, peer, end);
 }
 
 bool Node::check_send_buffer_full() {
@@ -300,6 +302,7 @@ void Node::send_transmission(const Destination& destination, std::shared_ptr<Tra
   transmission->source = get_index();
   transmission->source_address = address_;
   transmission->scope = destination.scope;
+  transmission->channel_id = destination.channel.id;
   if (destination.scope == Destination::Scope::kUnicast) {
     transmission->destination = network_.find_node(destination.address).value();
   } else {

@@ -70,6 +70,9 @@ void Metrics::add_sample() {
     sender_packet_rates_.push_back(divide(packet_count - sender_packet_count_, to_seconds(kSampleInterval)));
   }
   sender_packet_count_ = packet_count;
+  const uint64_t message_count = cluster_.get_sender().get_counters().messages_received;
+  sender_message_rates_.push_back(
+      divide(message_count - std::exchange(sender_message_count_, message_count), to_seconds(kSampleInterval)));
 
   const TimePoint now = cluster_.get_time();
   const Offset expected_end = is_sending ? transfer_.sender_disk.source_status.produced_end : 0;
@@ -225,6 +228,7 @@ Json Metrics::describe_sender() const {
   packet_rates["mean"] = divide(sender_packet_count_, sender_packet_rates_.size() * to_seconds(kSampleInterval));
   packet_rates["max_1s"] = find_peak_rate(sender_packet_rates_);
   return {{"packets_received_per_s", packet_rates},
+          {"messages_received_max_1s", find_peak_rate(sender_message_rates_)},
           {"wire_bytes_sent_over_size", divide_by_content_size(sender.get_counters().wire_bytes_sent)},
           {"share_of_repairs", divide(sender.get_environment().counters.repair_bytes_sent,
                                       sum_counter(cluster_, &ProtocolCounters::repair_bytes_sent))}};

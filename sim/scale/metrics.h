@@ -39,8 +39,10 @@ class Metrics {
   };
 
   struct SiteInput {
-    uint64_t offered_size = 0;       ///< At the previous sample.
-    std::vector<double> rates_mbit;  ///< One per sample.
+    uint64_t offered_size = 0;           ///< At the previous sample.
+    std::vector<double> rates_mbit;      ///< One per sample.
+    uint64_t sender_message_count_ = 0;  ///< Omits the packets of connections, which come from a few direct children.
+    std::vector<double> sender_message_rates_;
   };
 
   void sample_floods();
@@ -69,6 +71,8 @@ class Metrics {
   std::vector<SiteInput> site_inputs_;
   uint64_t sender_packet_count_ = 0;
   std::vector<double> sender_packet_rates_;  ///< One per sample.
+  uint64_t sender_message_count_ = 0;  ///< Omits the packets of connections, which come from a few direct children.
+  std::vector<double> sender_message_rates_;
 };
 
 }  // namespace treecast::sim

@@ -41,18 +41,22 @@ TEST(FuzzCoverage, SeedsHaveEveryKindOfFaultAndLiveCursorsOpenMoveAndMerge) {
     EXPECT_EQ(find_missing_faults(200), std::set<std::string>());
   }
 
+  // Only a member with a group opens a live cursor, so these worlds are a minority.
+  constexpr int64_t kMinWorldCount = 6;
   std::map<TransferKind, std::vector<CursorCounts>> worlds;
-  for (uint64_t seed = 2; seed <= 100; seed += 4) {
+  const auto is_covered = [&](TransferKind kind) {
+    const auto count_nonzero = [&](auto field) {
+      return std::ssize(worlds[kind]) - std::ranges::count(worlds[kind], 0U, field);
+    };
+    return count_nonzero(&CursorCounts::open_count) >= kMinWorldCount &&
+           count_nonzero(&CursorCounts::merge_count) >= kMinWorldCount && count_nonzero(&CursorCounts::move_count) > 0;
+  };
+  for (uint64_t seed = 2; seed <= 400 && !(is_covered(TransferKind::kDataset) && is_covered(TransferKind::kStream));
+       seed += 4) {
     for (const auto& [kind, counts] : run_seed(seed, {.uses_basic_faults = true})) worlds[kind].push_back(counts);
   }
-  for (const TransferKind kind : {TransferKind::kDataset, TransferKind::kStream}) {
-    SCOPED_TRACE(kind == TransferKind::kStream ? "stream" : "dataset");
-    const size_t world_count = worlds[kind].size();
-    const auto count_nonzero = [&](auto field) { return world_count - std::ranges::count(worlds[kind], 0U, field); };
-    EXPECT_GT(count_nonzero(&CursorCounts::open_count), world_count / 3);
-    EXPECT_GT(count_nonzero(&CursorCounts::merge_count), world_count / 3);
-    EXPECT_GT(count_nonzero(&CursorCounts::move_count), 0U);
-  }
+  EXPECT_TRUE(is_covered(TransferKind::kDataset));
+  EXPECT_TRUE(is_covered(TransferKind::kStream));
 }
 
 }  // namespace

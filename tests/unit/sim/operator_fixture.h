@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "pull_traffic.h"
 #include "sim/core/roster_subset.h"
 #include "sim/fuzz/command_process.h"
 #include "sim/fuzz/fleet_operator.h"
@@ -26,15 +27,21 @@ class Operator : public testing::Test {
   }
   /// Until `end_time`, the log of the transfer that was offered last reaches only member 0.
   void restrict_data_to_first_member(TimePoint end_time) {
-    fleet.get_world().add_send_filter([this, end_time, tag = uint32_t{0}](const Transmission& transmission) mutable {
-      const auto* offer = std::get_if<Message>(&transmission.content)
-                              ? std::get_if<Offer>(&std::get<Message>(transmission.content).body)
-                              : nullptr;
-      if (offer) tag = offer->announcement.value.get_data_tag();
-      const auto* data = std::get_if<DataRun>(&transmission.content);
-      return !data || data->header.transfer_tag != tag || fleet.get_world().get_time() > end_time ||
-             (transmission.scope == Destination::Scope::kUnicast && transmission.destination == 0);
-    });
+    fleet.get_world().add_send_filter(
+        [this, end_time, id = TransferId{0}, tag = uint32_t{0}](const Transmission& transmission) mutable {
+          const auto* offer = std::get_if<Message>(&transmission.content)
+                                  ? std::get_if<Offer>(&std::get<Message>(transmission.content).body)
+                                  : nullptr;
+          if (offer) {
+            id = offer->announcement.value.transfer.id;
+            tag = offer->announcement.value.get_data_tag();
+          }
+          const auto* data = std::get_if<DataRun>(&transmission.content);
+          const bool is_restricted =
+              data ? data->header.transfer_tag == tag : is_pull_reply(transmission) && transmission.channel_id == id;
+          return !is_restricted || fleet.get_world().get_time() > end_time ||
+                 (transmission.scope == Destination::Scope::kUnicast && transmission.destination == 0);
+        });
   }
   /// Delivers `command` to member 0 alone. The others vote but get no data and no retirement, and then stop.
   /// A retirement therefore fails, although it takes effect.

@@ -377,6 +377,9 @@ TEST_F(Operator, StandbyKeepsItsPartialLogAcrossACanary) {
   drop_messages([fleet_id](const Message& message, const Transmission&) {
     return message.transfer_id == fleet_id && std::holds_alternative<Request>(message.body);
   });
+  fleet.get_world().add_send_filter([fleet_id](const Transmission& transmission) {
+    return !is_pull_request(transmission) || transmission.channel_id != fleet_id;
+  });
   fleet.set_running_nodes(kAllNodes);
   fleet.run_for(5s);
   fleet.set_running_nodes(0b110);

@@ -1,5 +1,6 @@
 // Ways in which an acknowledgment tree can make a sender believe wrongly that every receiver has the data.
 
+#include "pull_traffic.h"
 #include "scripted_tree.h"
 
 namespace treecast::sim {
@@ -151,8 +152,7 @@ TEST_F(Race, DiskIsWipedAndOldClaimsArrive) {
 TEST_F(Race, HeadForwardsCorruptData) {
   run_until_partly_released();
   world.add_send_filter([&](Transmission& transmission) {
-    auto* run = std::get_if<DataRun>(&transmission.content);
-    if (run && transmission.source == head) run->payload.back() ^= 1;
+    if (transmission.source == head) corrupt_payload(transmission);
     return true;
   });
   EXPECT_THAT(heal_and_complete(), IsEmpty());

@@ -1,5 +1,6 @@
 // Schedules that the fault finder has found. They are scripted, because a seed's schedule changes with the code.
 
+#include "pull_traffic.h"
 #include "scripted_tree.h"
 #include "storage/fs/file_operations.h"
 #include "storage/stream/spool_reader.h"
@@ -189,7 +190,8 @@ TEST(Regression, MembersWithDifferentlyDamagedBasesDoNotWaitForEachOther) {
     world.add_send_filter([base_id](Transmission& transmission) {
       const auto* message = std::get_if<Message>(&transmission.content);
       const auto* request = message && message->transfer_id == base_id ? std::get_if<Request>(&message->body) : nullptr;
-      return !request || request->missing.empty();
+      return (!request || request->missing.empty()) &&
+             !(is_pull_request(transmission) && transmission.channel_id == base_id);
     });
     Random random(seed);
     for (MemberIndex member = 0; member < options.cluster.receiver_count; ++member) {
@@ -228,7 +230,7 @@ TEST(Regression, WindowOfAnEjectedRootDoesNotStopAStream) {
     auto* request = message ? std::get_if<Request>(&message->body) : nullptr;
     if (request && request->flow_limit > 0)
       request->flow_limit = flow_limit = std::min(flow_limit, request->flow_limit);
-    return true;
+    return transmission.source != roots[0] || !is_pull_request(transmission);
   });
 
   ASSERT_TRUE(world.get_workloads().front()->eject_member(roots[0]));

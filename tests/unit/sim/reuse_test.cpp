@@ -16,7 +16,7 @@ struct Reuse : testing::TestWithParam<const char*> {
     EXPECT_EQ(result["ejections"]["count"], 0) << result;
     EXPECT_EQ(result["counters"]["group_leaves"], 0) << result;
     EXPECT_LT(result["survivor_completion_s"]["max"], 5) << result;
-    EXPECT_LT(result["sender"]["packets_received_per_s"]["max_1s"], 500) << result;
+    EXPECT_LT(result["sender"]["messages_received_max_1s"], 500) << result;
     return result;
   }
 

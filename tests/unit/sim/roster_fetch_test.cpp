@@ -8,10 +8,11 @@ class RosterFetch : public ScriptedTree {
  protected:
   RosterFetch() {
     world.add_send_filter([this](Transmission& transmission) {
+      const auto* message = std::get_if<Message>(&transmission.content);
       if (auto* run = std::get_if<DataRun>(&transmission.content)) {
         if (transmission.source == corrupt_supplier && tags.contains(run->header.transfer_tag))
           run->payload.back() ^= 1;
-      } else if (const auto* request = std::get_if<ObjectQuery>(&std::get<Message>(transmission.content).body)) {
+      } else if (const auto* request = message ? std::get_if<ObjectQuery>(&message->body) : nullptr) {
         tags.insert(request->transfer_tag);
         const auto roster = ObjectReference::compute(world.get_cluster().get_topology()->encoded_roster);
         if (request->object == ObjectId::from_reference(roster))
