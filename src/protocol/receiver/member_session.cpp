@@ -143,11 +143,20 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
   poll_gateways(timer);
   if (push_fetcher_) parent_role_.head.set_backfill_rate(push_fetcher_->get_spare_rate());
   if (makes_offers) {
-    parent_role_.poll({replica_}, timer);
+    parent_role_.poll({replica_, find_served_end(timer.now)}, timer);
   } else {
     parent_role_.serve_children({replica_}, timer);
   }
   poll_reports(timer);
+}
+
+// A member that held the log before this run, such as a canary, would send what the others can reuse.
+Offset MemberSession::find_served_end(TimePoint now) const {
+  const bool is_sender_reading = context_.is_active() && now - contact_time_ < kContactTimeout;
+  if (!pull_fetcher_ || context_.is_stream() || !is_sender_reading || fetcher_.get_fetched_byte_count() > 0)
+    return kMaxOffset;
+  const Offset map_end = context_.reuse_map.get_end();
+  return std::min(context_.sender.sent_end, map_end < context_.sender.reuse_end ? map_end : kMaxOffset);
 }
 
 void MemberSession::stop(TimePoint now) {

@@ -72,6 +72,8 @@ class MemberSession {
   std::optional<Fault> find_fault(TimePoint now) const;
   bool has_report_path(TimePoint now) const { return report_uplink_ && report_uplink_->is_attached(now); }
   bool is_ejected() const { return notice_ && notice_->reason; }
+  /// Bytes at or above this offset are not served yet, because the reuse map may still grow to cover them.
+  Offset find_served_end(TimePoint now) const;
   bool is_dormant(TimePoint now) const { return now - contact_time_ > kDormancyTimeout; }
 
   TransferContext context_;
