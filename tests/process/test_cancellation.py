@@ -5,8 +5,10 @@ import time
 import pytest
 
 from decision_support import assert_labels_remain, get_record_path
+from storage_support import get_version_directory
 from support import DATASET, generate_source, probe_gate, push_dataset, start_slow_push, wait_for_version
 from tools.testbed.datasets import invert_bytes, list_files_by_size
+from tools.testbed.hashing import hash_files
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
 from tools.testbed.processes import get_binary_path
@@ -33,7 +35,8 @@ def test_label_conflict_after_the_loss_of_the_senders_state_cancels_the_push(clu
 def test_label_conflict_at_an_ejected_member_cancels_the_push(start_cluster):
     cluster = start_cluster(2)
     holder, other_receiver = cluster.receivers
-    sender = cluster.start_send(generate_source(cluster), DATASET, "--version", "v1")
+    original_source = generate_source(cluster)
+    sender = cluster.start_send(original_source, DATASET, "--version", "v1")
     sender.wait_for_report()
     for receiver in cluster.receivers:
         receiver.kill()
@@ -46,7 +49,8 @@ def test_label_conflict_at_an_ejected_member_cancels_the_push(start_cluster):
     cluster.start_receivers([holder])
 
     assert "version_conflict" in sender.wait_for_report(1, timeout_s=60)["error"]
-    assert probe_gate(other_receiver, "v1") == 1
+    wait_for_version(other_receiver, "v1")
+    assert hash_files(get_version_directory(other_receiver, "v1")) == hash_files(original_source)
 
 
 def test_cancelled_push_publishes_nothing(cluster):

@@ -33,12 +33,12 @@ def start_namespace_cluster(create_cluster):
     return start
 
 
-def count_packets(host, **matches):
-    """Counts the UDP packets that `host` sends, for each nftables match. Returns a function that reads the counts."""
+def count_packets(host, protocol="udp", **matches):
+    """Counts the packets that `host` sends, for each nftables match. Returns a function that reads the counts."""
     commands = ["add table inet test", "add chain inet test output { type filter hook output priority 0; }"]
     for name, match in matches.items():
         commands += [f"add counter inet test {name}"]
-        commands += [f"add rule inet test output meta l4proto udp {match} counter name {name}"]
+        commands += [f"add rule inet test output meta l4proto {protocol} {match} counter name {name}"]
     host.run_script(*(f"nft '{command}'" for command in commands))
 
     def read_counts():
@@ -74,6 +74,18 @@ def test_multicast_has_the_ttl_and_every_packet_has_the_dscp(start_namespace_clu
         counts = read_counts()
         assert counts["right_dscp"] > 0
         assert (counts["wrong_dscp"], counts["wrong_ttl"], counts["unicast_with_ttl"]) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("ip_version", [4, 6])
+def test_tcp_segments_with_data_have_the_dscp(start_namespace_cluster, ip_version):
+    cluster = start_namespace_cluster(ip_version)
+    prefix = f"meta length > 150 {'ip' if ip_version == 4 else 'ip6'} dscp"
+    hosts = cluster.get_network().hosts
+    readers = [count_packets(host, "tcp", right_dscp=f"{prefix} 10", wrong_dscp=f"{prefix} != 10") for host in hosts]
+    push_dataset(cluster, generate_source(cluster, 4 * MB), "--dscp", 10)
+    for read_counts in readers:
+        counts = read_counts()
+        assert counts["right_dscp"] > 0 and counts["wrong_dscp"] == 0
 
 
 @pytest.mark.parametrize(

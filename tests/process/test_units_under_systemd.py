@@ -1,5 +1,6 @@
 """The packaged units under a real systemd."""
 
+import json
 import re
 
 import pytest
@@ -42,6 +43,9 @@ def test_unit_pushes_dataset(host, dataset):
     host.run_script(f"systemctl daemon-reload; systemctl start treecast-send@{dataset}")
     is_published = wait_for_push(host, dataset)
     assert is_published
+    status = json.loads(host.run_script("treecast status --data-dir /var/lib/treecast --json"))
+    assert status["counters"]["tcp_fallbacks"] == 0 and "TCP" not in str(status["warnings"])
+    assert "modprobe@tcp_bbr.service" in host.run_script("systemctl show --property Wants treecast")
 
 
 @pytest.mark.parametrize("has_outage", [False, True])

@@ -119,6 +119,8 @@ MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const D
   }
   check_identity(*observation.reply, requirements, diagnosis);
   check_network(observation, requirements.packet_size, diagnosis);
+  if (causes.members_without_tcp.contains(index))
+    diagnosis.findings.push_back({"no_tcp", fmt::format("TCP port {} accepts no connection", member.address.port)});
   check_peers(roster, session, observation, diagnosis);
   check_disk(observation.reply->disk, requirements, diagnosis);
   return diagnosis;
@@ -138,6 +140,10 @@ const std::string& get_remedy(const std::string& problem) {
       {"peer_unreachable",
        "Members repair and relay for each other. Open the receivers' UDP port between all of them, in both directions, "
        "and check their routes."},
+      {"no_tcp",
+       "These members relay and repair by UDP instead, which takes more CPU time. Open their port, and the sender's, "
+       "for TCP from the sender and all receivers. `treecast status` on the host says if another program has the "
+       "port."},
       {"unresolved_host", "Correct the host name in the roster or its DNS record, or give the IP address."},
       {"wrong_name", "Correct the roster's row, or the receiver's --name, which defaults to the host name."},
       {"wrong_version", "Install the sender's version of treecast, and restart the receiver."},

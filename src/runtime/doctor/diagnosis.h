@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/doctor/doctor_session.h"
 #include "treecast/doctor.h"
 #include "wire/inventory.h"
@@ -19,6 +21,7 @@ struct SilenceCauses {
   std::map<MemberIndex, InventoryReply> releases;
   std::map<Address, std::string> send_errors;
   std::optional<std::string> network_failure;
+  std::set<MemberIndex> members_without_tcp;  ///< They answer by UDP only.
 };
 
 /// Requires a finished `session`.

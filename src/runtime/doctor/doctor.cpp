@@ -2,6 +2,7 @@
 
 #include "crypto/random.h"
 #include "runtime/doctor/diagnosis.h"
+#include "runtime/doctor/tcp_prober.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/send_configuration.h"
@@ -17,10 +18,17 @@ class FleetProber final : private PacketSink {
  public:
   explicit FleetProber(const SendConfiguration& configuration)
       : runtime_(configuration.endpoint, {derive_receiver_key(configuration.key)}, *this),
-        session_(runtime_.get_environment().transport, build_inputs(configuration)) {}
+        session_(runtime_.get_environment().transport, build_inputs(configuration)),
+        tcp_prober_(configuration.topology->roster, runtime_.get_local_address(), configuration.announcement.dscp),
+        member_count_(configuration.topology->roster.members.size()) {}
 
   const DoctorSession& run_session() {
-    runtime_.run_until(StopEvent(), std::bind_front(&DoctorSession::poll, &session_));
+    runtime_.run_until(StopEvent(), [this](TimePoint now) -> std::optional<TimePoint> {
+      const std::optional<TimePoint> deadline = session_.poll(now);
+      const std::optional<TimePoint> tcp_deadline = tcp_prober_.poll(now);
+      return tcp_deadline ? std::min(*tcp_deadline, deadline.value_or(kInfiniteFuture)) : deadline;
+    });
+    causes_.members_without_tcp = tcp_prober_.get_unreachable_members();
     causes_.network_failure = runtime_.get_environment().network_failure;
     return session_;
   }
@@ -46,6 +54,8 @@ class FleetProber final : private PacketSink {
 
   void handle_message(const Message& message, const Address&, TimePoint now) override {
     session_.handle_message(message, now);
+    if (message.origin < member_count_ && session_.get_observation(message.origin).reply)
+      tcp_prober_.add_member(message.origin, session_.get_observation(message.origin).min_round_trip_time);
   }
   void handle_inventory_message(const InventoryMessage& message, const Address&, size_t, TimePoint) override {
     const auto* reply = std::get_if<InventoryReply>(&message.body);
@@ -59,6 +69,8 @@ class FleetProber final : private PacketSink {
   SilenceCauses causes_;
   NodeRuntime runtime_;
   DoctorSession session_;
+  TcpProber tcp_prober_;
+  const size_t member_count_;
 };
 
 }  // namespace
