@@ -10,7 +10,7 @@ std::vector<MemberIndex> list_archives(const TransferContext& context) {
     if (member != context.self && is_archive(context, member)) archives.push_back(member);
   }
   if (archives.empty()) return archives;
-  std::ranges::rotate(archives, archives.begin() + context.self % std::ssize(archives));
+  std::rotate(archives.begin(), archives.begin() + context.self % std::ssize(archives), archives.end());
   std::ranges::stable_sort(archives, {}, [&](MemberIndex archive) { return compute_distance(context, archive); });
   return archives;
 }
