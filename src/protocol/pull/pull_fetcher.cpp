@@ -14,6 +14,8 @@ constexpr double kCatchUpHeadroom = 1.25;
 constexpr uint64_t kStorageBatchSize = 8 * kMiB;
 /// The share of a limit that unicast may use although the group's data takes all of it.
 constexpr double kMinUnicastShare = 0.03;
+/// The back-fill of rejected bytes leaves room for the group's rate to grow by this factor.
+constexpr double kLiveHeadroom = 2.5;
 /// The group's data counts for at most this share of --catch-up-rate.
 constexpr double kMaxBackgroundGroupShare = 0.5;
 /// A stream's gap that waits for --max-site-rate slows the sender after this time.
@@ -25,6 +27,8 @@ constexpr double kSurveyRateFactor = 2;
 constexpr double kMaxFloodedShare = 0.75;
 /// Where leaving the group frees nothing, a member tolerates this loss of the group's packets.
 constexpr double kMaxFloodedLoss = 0.3;
+/// Probing a link that limits all traffic causes less loss than this.
+constexpr double kMinPolicedLoss = 0.06;
 
 /// Requests reach this far beyond the stored prefix, and at least two frames. On a slow link, later bytes would compete
 /// with those that the prefix needs.
@@ -45,6 +49,7 @@ PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, Liste
                 context.is_stream(), ProgressMonitor::OverloadPolicy::kLag),
       missing_(context, replica),
       losses_(context.layout.get_stripe_count()),
+      start_time_(now),
       sample_time_(now) {
   if (!context.get_announcement().min_rate.is_zero()) survey_.emplace(context, missing_);
 }
@@ -183,7 +188,13 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
                                    : std::max(limit - used_rate, limit * (kMinUnicastShare + 2 * group_.get_loss()));
   };
   const auto subtract_group_rate = [&](Rate limit) { return subtract_rate(limit, group_rate); };
-  const Rate site_group_rate = is_lagging() && has_child_in_group_ ? context_.sender.rate : group_rate;
+  // A new member has yet to learn the group's rate.
+  const bool is_new = announcement.group.kind != GroupKind::kNone && context_.is_active() &&
+                      timer.now < start_time_ + kRefreshInterval &&
+                      (context_.sender.tick == 0 || group_.is_joining(timer.now));
+  const Rate site_group_rate = is_new                                ? announcement.max_site_rate
+                               : is_lagging() && has_child_in_group_ ? context_.sender.rate
+                                                                     : group_rate;
   // The caps count whole IP packets, and requests count payload.
   const uint32_t packet_size = std::min(announcement.max_packet_size, final_packet_size_.value_or(kMaxPacketSize));
   const double payload_share =
@@ -210,9 +221,11 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   backfill.group_stripes = 0;
   backfill.max_rate = std::max(subtract_group_rate(cap), is_background ? cap * (1 - kMaxBackgroundGroupShare) : Rate{});
   // The group has no congestion control for one member, so back-fill takes only what it leaves.
-  if (!group_rate.is_zero()) {
+  if (!group_rate.is_zero() || is_new) {
+    // Rejected bytes are due from the start, when the group's rate has yet to rise.
+    const Rate reserved_rate = status.live_range ? group_rate : is_new ? kUnlimitedRate : group_rate * kLiveHeadroom;
     const Rate spare_rate =
-        std::min(progress_.get_spare_rate(), std::max(subtract_group_rate(group_.get_estimate().rate), kProgressRate));
+        std::min(progress_.get_spare_rate(), std::max(group_.get_estimate().rate - reserved_rate, kProgressRate));
     // A member that held itself below --min-rate would measure its own limit.
     const Rate floor_rate = announcement.min_rate * kCatchUpHeadroom - group_rate * (1 - group_.get_loss());
     backfill.max_rate = std::min(backfill.max_rate, std::max(spare_rate, floor_rate));
@@ -255,8 +268,9 @@ std::optional<MemberIndex> PullFetcher::get_parent(StripeIndex stripe) const {
 }
 
 RateEstimate PullFetcher::get_estimate() const {
-  const RateEstimate& backlog = progress_.get_backlog_limit();
   const uint32_t group_stripes = get_group_stripes();
+  const RateEstimate backlog =
+      group_stripes == 0 ? progress_.get_backlog_limit() : capacity_.apply_limit(progress_.get_backlog_limit());
   // Unicast finds its own rate, so a member without the group only asks the sender to stay near it.
   const RateEstimate network =
       group_stripes == 0 ? RateEstimate{std::max(get_goodput() * 2, kInitialRate)} : group_.get_estimate();
@@ -325,6 +339,13 @@ void PullFetcher::try_other_sources(TimePoint now) {
   trial_time_ = now;
 }
 
+// On a link that limits all traffic, the repairs of such a loss would not fit beside the group's packets.
+double PullFetcher::find_policed_loss() const {
+  const double loss = group_.get_loss();
+  const bool is_repaired = get_goodput() > context_.sender.rate * (1 - loss / 2);
+  return loss > kMinPolicedLoss && group_.get_estimate().cause == RateLimitCause::kLoss && is_repaired ? loss : 0;
+}
+
 bool PullFetcher::has_capped_gap(TimePoint now) const {
   if (!context_.is_stream() || !puller_ || get_group_stripes() == 0) return false;
   const uint64_t min_lag_size = context_.sender.rate.get_byte_count(kMaxCappedRepairTime);
@@ -380,6 +401,8 @@ void PullFetcher::sample_progress(TimePoint now) {
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
       .is_awaiting_local_job = status.is_awaiting_local_job};
   progress_.add_sample(sample);
+  capacity_.add_sample(Rate::from_bytes(sample.arrived_size, sample.interval), sample.sender_rate,
+                       progress_.get_backlog_limit(), sample.interval);
   const Rate unicast_rate = Rate::from_bytes(std::exchange(unicast_size_, 0), sample.interval);
   unicast_rate_ = update_average(unicast_rate_, unicast_rate, sample.interval, kOverdueDelay);
   peak_unicast_rate_ =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/pull/host_capacity.h"
 #include "protocol/pull/loss_frontier.h"
 #include "protocol/pull/neighbour_survey.h"
 #include "protocol/pull/puller.h"
@@ -32,6 +33,8 @@ class PullFetcher final : public FetchEngine {
   }
   /// See PullServer::RouteProvider.
   StripeRoute get_route(Offset offset, Offset reuse_end) const;
+  /// The group's loss if it may stem from a policer that passes unicast, and otherwise zero.
+  double find_policed_loss() const;
   /// Call while the member risks a violation of --min-rate. Tries the sources that may be faster than the present ones.
   void try_other_sources(TimePoint now);
 
@@ -78,6 +81,7 @@ class PullFetcher final : public FetchEngine {
   GroupListener group_;
   ReceiveWindow window_;
   ProgressMonitor progress_;
+  HostCapacity capacity_;
   MissingBytes missing_;
   LossFrontier losses_;
   std::optional<NeighbourSurvey> survey_;  ///< Unset without --min-rate.
@@ -96,6 +100,7 @@ class PullFetcher final : public FetchEngine {
   bool is_data_expired_ = false;
   ConditionTimer backlog_;        ///< Bytes that wait for storage fill half of the window.
   Offset peer_received_end_ = 0;  ///< The highest HoldingsQuery::received_end of a stream.
+  const TimePoint start_time_;
   TimePoint sample_time_;
   uint64_t arrived_size_ = 0;  ///< Since sample_time_.
   uint64_t unicast_size_ = 0;  ///< The part of arrived_size_ that was pulled.

@@ -36,6 +36,8 @@ class GroupListener {
   }
   /// The end of what the sources have sent. Gateways behind a narrow link trail the sender.
   Offset get_source_end() const { return find_max_offset(&Beacon::sent_end); }
+  /// True until a beacon has arrived, or would have.
+  bool is_joining(TimePoint now) const { return sources_.empty() && !has_listened(now); }
   bool is_receiving(StripeIndex stripe) const { return (received_stripes_ >> stripe & 1) != 0; }
   GroupReception get_reception(StripeIndex stripe, MemberIndex parent, TimePoint now) const;
   /// True if the receiver has been a member for long enough to conclude that some stripe has no source that

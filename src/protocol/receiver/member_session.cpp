@@ -273,7 +273,8 @@ void MemberSession::poll_reports(PollTimer& timer) {
   }
   if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
   const bool is_idle = update_idleness(timer.now);
-  report_uplink_->poll({.is_dormant = is_dormant(timer.now), .is_idle = is_idle}, timer);
+  const double policed_loss = pull_fetcher_ ? pull_fetcher_->find_policed_loss() : 0;
+  report_uplink_->poll({.is_dormant = is_dormant(timer.now), .is_idle = is_idle, .group_loss = policed_loss}, timer);
   reporter_.update_rate(fetcher_.get_estimate().rate);
   const ParentBinding& binding = report_uplink_->get_binding();
   if (pull_fetcher_ && binding.get_state() == ParentBinding::State::kBound)

@@ -15,6 +15,8 @@ constexpr double kMinMinorityShare = 0.7;
 constexpr double kMaxConcession = 0.1;
 /// A stream's share of --max-site-rate while a site has a gap, behind which the live data is of no use to it.
 constexpr double kLiveSiteShare = 0.5;
+/// --max-site-rate is the limit of members that report this share of it.
+constexpr double kMinCappedShare = 0.65;
 
 }  // namespace
 
@@ -98,6 +100,10 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   const RateLimitCause cap_cause =
       cap < announcement.max_rate ? RateLimitCause::kMaxSiteRate : RateLimitCause::kMaxRate;
   if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, cap_cause};
+  // Members that pull apply the site's cap themselves, and report a little less than they get.
+  const bool is_pulled = context_.environment.connector && announcement.group.kind == GroupKind::kNone;
+  if (is_pulled && cap_cause == RateLimitCause::kMaxSiteRate && decision_.rate > cap * kMinCappedShare)
+    decision_ = {decision_.rate, cap_cause};
   // A member that pulls costs only its own time.
   if (!context_.environment.connector) spare_slow_members(statistics, now);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};

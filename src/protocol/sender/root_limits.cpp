@@ -28,9 +28,13 @@ std::vector<RootLimit> list_root_limits(const std::vector<ChildBinding>& binding
 }
 
 bool is_group_policed(const std::vector<ChildBinding>& bindings, TimePoint now) {
+  // The pull engine has only the bindings that carry reports.
+  const auto get_role = [](const ChildBinding& binding) { return binding.get_request().role; };
+  const BindingRole role =
+      std::ranges::count(bindings, BindingRole::kLive, get_role) > 0 ? BindingRole::kLive : BindingRole::kReport;
   int vote_margin = 0;
   for (const ChildBinding& binding : bindings) {
-    if (RepairHead::is_live(binding, now) && binding.get_request().role == BindingRole::kLive)
+    if (RepairHead::is_live(binding, now) && get_role(binding) == role)
       vote_margin += binding.get_request().is_group_policed ? 1 : -1;
   }
   return vote_margin > 0;

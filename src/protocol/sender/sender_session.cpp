@@ -258,8 +258,9 @@ RateGovernor::Decision SenderSession::find_rate_limit() const {
   }
   if (transmitter_.is_pulled() && !transmitter_.is_idle() && decision.cause != RateLimitCause::kNoFeedback) {
     if (transmitter_.is_paced()) return {decision.max_rate, RateLimitCause::kMaxRate};
-    return {context_.sender.rate,
-            decision.cause < RateLimitCause::kMaxRate ? decision.cause : RateLimitCause::kQueueing,
+    const bool is_member_limit =
+        decision.cause < RateLimitCause::kMaxRate || decision.cause == RateLimitCause::kMaxSiteRate;
+    return {context_.sender.rate, is_member_limit ? decision.cause : RateLimitCause::kQueueing,
             decision.limiting_member};
   }
   if (!transmitter_.is_idle() || decision.cause == RateLimitCause::kNoFeedback) return decision;

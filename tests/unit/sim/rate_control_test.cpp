@@ -55,6 +55,26 @@ TEST(RateControl, PushMovesToRelayUnderStormControl) {
   EXPECT_LT(result["completion_s"]["max"], 20) << result;
 }
 
+TEST(RateControl, PushMovesToRelayIfAPolicerPassesUnicast) {
+  const Json result =
+      run_scenario(parse_scenario("--racks 4 --size 100MB --link-rate 100mbit --multicast-rate 10mbit"));
+  // The link needs 9 s, and the group 80 s.
+  EXPECT_LT(result["verdict_s"], 20) << result;
+}
+
+TEST(RateControl, GroupRunsAtTheRateOfMostCpuBoundHosts) {
+  // The hosts carry about 700 Mbit/s, and the one of members 5 to 9 half of that.
+  const Scenario scenario = parse_scenario(
+      "--racks 6 --receivers-per-host 5 --size 700MB --mtu 59900 --queue 4MB --link-rate 10gbit --batch-interval 1ms "
+      "--receive-buffer 32MiB --coalesce 1500us --cores 2 --link-cost 5s,10us --receive-cost 700ms,5us "
+      "--storage-cost 700ms,150us --allocation-cost 8s,0s --wakeup-cost 100us --scheduling-delay 1ms "
+      "--host-pauses 20ms,160ms --fault 0s:cpu-speed:node=5:50%");
+  const Json result = run_scenario(scenario);
+  EXPECT_EQ(result["is_delivered"], true) << result;
+  EXPECT_LT(result["completion_s"]["p50"], 12) << result;
+  EXPECT_LT(result["longest_uninterrupted_stall"]["duration_s"], 10) << result;
+}
+
 void expect_large_packets_after_a_failure(const std::string& head, int failed_round_count, int stripe_count) {
   for (const std::string path_mtu : {"9000", "8900"}) {
     Scenario scenario{.faults = {"0s:input-mtu:leaf:" + path_mtu, "2s:kill:" + head}, .time_limit = 5s};
