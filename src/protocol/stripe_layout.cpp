@@ -28,4 +28,15 @@ Offset StripeLayout::find_first_missing(StripeIndex stripe, const RangeSet& offs
   }
 }
 
+// Large blocks save wake-ups. But the stripes are out of step by a cycle of one block each, which hides a lag.
+uint64_t count_block_batches(const Announcement& announcement) {
+  constexpr uint64_t kMaxBatchesPerBlock = 4;
+  constexpr uint64_t kMaxCycleSize = 2 * kMiB;
+  constexpr Duration kMaxCycleDuration = 400ms;
+  const Rate cap = std::min(announcement.max_rate, announcement.max_site_rate);
+  const uint64_t cycle_size = std::min(kMaxCycleSize, cap.get_byte_count(kMaxCycleDuration));
+  return std::clamp<uint64_t>(cycle_size / announcement.plan.stripe_count / announcement.run_size, 1,
+                              kMaxBatchesPerBlock);
+}
+
 }  // namespace treecast

@@ -33,4 +33,7 @@ class StripeLayout {
   uint64_t run_size_;
 };
 
+/// The `batch_count` of the pull engine's runs, its *blocks*.
+uint64_t count_block_batches(const Announcement& announcement);
+
 }  // namespace treecast

@@ -26,10 +26,6 @@ struct SessionKey {
   bool operator==(const SessionKey&) const = default;
 };
 
-/// The pull engine's runs, its *blocks*, have up to 250 kB, and one block of each stripe up to 2 MB.
-constexpr uint32_t kMaxBatchesPerBlock = 4;
-constexpr uint32_t kBatchesPerCycle = 32;
-
 /// What all components of one node share for one generation of a transfer.
 struct TransferContext {
   Environment& environment;
@@ -38,9 +34,7 @@ struct TransferContext {
   std::shared_ptr<const Topology> topology;
   uint64_t roster_tag = 0;  ///< Nonzero if `topology` has the recorded roster instead of the announcement's.
   StripeLayout layout{signed_announcement.value,
-                      environment.connector ? std::clamp(kBatchesPerCycle / signed_announcement.value.plan.stripe_count,
-                                                         1U, kMaxBatchesPerBlock)
-                                            : 1};
+                      environment.connector ? count_block_batches(signed_announcement.value) : 1};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
   ReuseMap reuse_map;
   mutable TransferCounters counters;

@@ -11,8 +11,9 @@ namespace treecast {
 struct Need {
   uint32_t cursor_index = 0;
   Offset offset = 0;
+  bool is_starved = false;  ///< No node has delivered it for seconds.
 
-  void visit_fields(auto& visit) { visit(cursor_index, offset); }
+  void visit_fields(auto& visit) { visit(cursor_index, offset, is_starved); }
 };
 
 /// What a member receives from the group, in the stripes whose parent is the queried node. Bit masks of stripes.
@@ -58,8 +59,13 @@ struct StripeRoute {
   std::optional<MemberIndex> parent;  ///< Where its requests wait.
   /// The first node on the way to the sender at which an earlier member of the stripe's order waits.
   std::optional<MemberIndex> detour;
+  /// The node's first missing offset, if its own path is too slow for the stripe.
+  std::optional<Offset> limited_offset;
+  bool is_stalled = false;  ///< The node receives nothing of the stripe, and is going to replace its own parent.
 
-  void visit_fields(auto& visit) { visit(prospect, position, is_backlogged, parent, detour); }
+  void visit_fields(auto& visit) {
+    visit(prospect, position, is_backlogged, parent, detour, limited_offset, is_stalled);
+  }
 };
 
 struct StripeHoldings {
@@ -68,8 +74,11 @@ struct StripeHoldings {
   StripeRoute route;
   /// Members that already fetch the stripe from this node, and are nearer to the querying member than this node is.
   std::vector<uint64_t> importers;
+  /// How far the node has served any *witness*: another member that is as far from it as the querying one.
+  Offset served_end = 0;
+  bool is_full = false;  ///< The node already serves more stripes to other hosts than its share.
 
-  void visit_fields(auto& visit) { visit(need, held_end, route, importers); }
+  void visit_fields(auto& visit) { visit(need, held_end, route, importers, served_end, is_full); }
 };
 
 /// Answers a HoldingsQuery. Without a token, it tells the planned children that the node has begun to answer.

@@ -54,6 +54,7 @@ class FallbackConnector::RacingConnection final : public Connection {
   bool is_writable() const override { return selected_ ? selected_->is_writable() : early_records_.empty(); }
   std::optional<Record> receive_record() override { return selected_ ? selected_->receive_record() : std::nullopt; }
   uint64_t get_received_size() const override { return selected_ ? selected_->get_received_size() : 0; }
+  uint64_t get_undelivered_size() const override { return selected_ ? selected_->get_undelivered_size() : 0; }
 
   /// Returns the time for the next call, which is `now` if an attempt was selected.
   TimePoint poll(TimePoint now) {

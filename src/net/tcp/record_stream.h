@@ -31,6 +31,7 @@ class RecordStream : public std::enable_shared_from_this<RecordStream> {
   /// Once this is true, take_record() has all records.
   bool is_closed() const { return is_closed_; }
   uint64_t get_received_size();
+  uint64_t get_undelivered_size() const { return queued_size_ + socket_->get_unacknowledged_size(); }
 
   // On the I/O loop, which keeps the object alive from start_io() to detach_io() or stop_io().
 

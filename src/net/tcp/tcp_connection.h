@@ -68,6 +68,7 @@ class TcpConnection final : public Connection {
   bool is_writable() const override;
   std::optional<Record> receive_record() override;
   uint64_t get_received_size() const override;
+  uint64_t get_undelivered_size() const override { return stream_ ? stream_->get_undelivered_size() : 0; }
 
  private:
   friend class TcpConnectionPool;

@@ -139,6 +139,12 @@ size_t TcpSocket::get_unread_size() const {
   return size;
 }
 
+size_t TcpSocket::get_unacknowledged_size() const {
+  int size = 0;
+  ioctl(get_descriptor(), SIOCOUTQ, &size);
+  return size;
+}
+
 TcpDeliveryStatistics TcpSocket::get_delivery_statistics() const {
   tcp_info info{};
   socklen_t size = sizeof info;

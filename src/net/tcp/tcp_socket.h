@@ -46,6 +46,7 @@ class TcpSocket {
   /// The payload of the largest packet. Valid once the socket is connected.
   size_t get_segment_size() const;
   size_t get_unread_size() const;
+  size_t get_unacknowledged_size() const;
   TcpDeliveryStatistics get_delivery_statistics() const;
 
  private:

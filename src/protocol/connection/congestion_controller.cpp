@@ -23,8 +23,14 @@ constexpr double kMaxGain = 0.5;
 constexpr double kMinGain = 1.0 / 256;
 constexpr double kDecreaseFactor = 0.85;
 constexpr double kPacingGain = 1.05;
+/// Of all siblings together, and of each.
+constexpr double kInitialWindow = 64 * kKiB;
+constexpr double kMinInitialWindow = 16 * kKiB;
 
 }  // namespace
+
+CongestionController::CongestionController(uint32_t sibling_count)
+    : cubic_(sibling_count), window_(std::max(kInitialWindow / sibling_count, kMinInitialWindow)) {}
 
 void CongestionController::start(Duration handshake_round_trip, TimePoint now) {
   round_trip_ = std::max<Duration>(handshake_round_trip, 1us);

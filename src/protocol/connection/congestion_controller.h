@@ -19,7 +19,7 @@ namespace treecast {
 class CongestionController {
  public:
   /// `sibling_count` connections together compete like one TCP flow.
-  explicit CongestionController(uint32_t sibling_count) : cubic_(sibling_count) {}
+  explicit CongestionController(uint32_t sibling_count);
 
   void start(Duration handshake_round_trip, TimePoint now);
   /// `in_flight_size` includes what was just sent.
@@ -46,8 +46,8 @@ class CongestionController {
   LossClassifier losses_;
   CubicWindow cubic_;
   Phase phase_ = Phase::kSlowStart;
-  double window_ = 64 * kKiB;  ///< Below the size of a packet, it only sets the pacing rate.
-  double plateau_ = 0;         ///< The window at the latest sign of congestion.
+  double window_;       ///< Below the size of a packet, it only sets the pacing rate.
+  double plateau_ = 0;  ///< The window at the latest sign of congestion.
   Duration round_trip_ = 100ms;
   Duration target_delay_ = 100ms;
   TimePoint limited_time_ = kInfinitePast;  ///< When at least half of the window was last in use.

@@ -45,6 +45,8 @@ class Connection {
   virtual std::optional<Record> receive_record() = 0;
   /// The bytes that have arrived, those of incomplete records included.
   virtual uint64_t get_received_size() const = 0;
+  /// The bytes of the records sent that are still queued or in flight.
+  virtual uint64_t get_undelivered_size() const = 0;
 };
 
 /// What a connection is for. The channel selects the cluster key and the DSCP value.

@@ -64,6 +64,7 @@ class DatagramConnector::Handle final : public Connection {
     return record;
   }
   uint64_t get_received_size() const override { return session_.get_received_size(); }
+  uint64_t get_undelivered_size() const override { return session_.get_undelivered_size(); }
 
  private:
   Entry& entry_;

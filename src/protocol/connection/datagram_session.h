@@ -25,6 +25,7 @@ class DatagramSession {
   bool is_writable() const;
   std::optional<Record> receive_record() { return receive_stream_.take_record(); }
   uint64_t get_received_size() const { return receive_stream_.get_received_size(); }
+  uint64_t get_undelivered_size() const { return send_stream_.get_unsent_size() + recovery_.get_in_flight_size(); }
 
   /// Where to decrypt the `size` stream bytes of a packet that is not yet authenticated, or an empty view.
   MutableByteView find_receive_buffer(uint32_t stream_offset, uint32_t size);

@@ -6,9 +6,7 @@ namespace treecast {
 namespace {
 
 /// Under a cap, a request is for at most this much time, and a late one may make up for as much.
-constexpr Duration kPacingInterval = 50ms;
-/// Leaving a parent may bring a second copy across a link, so it takes more evidence than moving an overdue range.
-constexpr Duration kBehindDelay = 3 * kOverdueDelay;
+constexpr Duration kPacingInterval = 25ms;
 
 }  // namespace
 
@@ -28,14 +26,16 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
   if (is_review_due) update_overdue_end(timer.now);
   for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
     const bool is_repair = (demand.group_stripes >> stripe & 1) != 0;
-    lanes_[stripe].set_demand({.window = window_,
-                               .request_end = is_repair ? std::min(window_.end, demand.lost_ends[stripe])
-                                                        : std::min(window_.end, demand.horizon),
-                               .known_end = demand.known_end,
-                               .overdue_end = overdue_end_,
-                               .behind_end = behind_end_,
-                               .is_repair = is_repair,
-                               .is_backlogged = demand.is_backlogged});
+    const Offset horizon = std::max(demand.horizon, demand.awaited_ends[stripe]);
+    lanes_[stripe].set_demand(
+        {.window = window_,
+         .request_end = is_repair ? std::min(window_.end, demand.lost_ends[stripe]) : std::min(window_.end, horizon),
+         .known_end = demand.known_end,
+         .overdue_end = overdue_end_,
+         .behind_end = behind_end_,
+         .is_repair = is_repair,
+         .is_capped = std::min(demand.max_rate, demand.max_site_rate) < kUnlimitedRate,
+         .is_backlogged = demand.is_backlogged});
   }
   if (is_review_due) {
     PollTimer review_timer(timer.now);
@@ -47,18 +47,31 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
   timer.schedule(review_time_);
 }
 
-Offset Cursor::find_position() const {
-  std::array<Offset, kMaxStripeCount> storage;
-  const std::span offsets(storage.data(), lanes_.size());
-  for (StripeIndex stripe = 0; stripe < offsets.size(); ++stripe)
-    offsets[stripe] = missing_.find_first(stripe, window_.begin).begin;
-  const auto median = offsets.begin() + std::ssize(offsets) / 2;
-  std::ranges::nth_element(offsets, median);
-  return *median;
+Offset Cursor::find_position() const { return std::max(find_median_offset(false), find_median_offset(true)); }
+
+Offset Cursor::find_median_offset(bool merges_parents) const {
+  std::array<Offset, kMaxStripeCount> offsets;
+  std::array<const Peer*, kMaxStripeCount> parents;
+  ptrdiff_t count = 0;
+  for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
+    const Candidate* const parent = lanes_[stripe].get_router().get_parent();
+    parents[count] = parent ? &parent->peer : nullptr;
+    offsets[count] = missing_.find_first(stripe, window_.begin).begin;
+    const ptrdiff_t index =
+        merges_parents ? std::find(parents.begin(), parents.begin() + count, parents[count]) - parents.begin() : count;
+    offsets[index] = std::min(offsets[index], offsets[count]);
+    count += index == count ? 1 : 0;
+  }
+  std::nth_element(offsets.begin(), offsets.begin() + count / 2, offsets.begin() + count);
+  return offsets[count / 2];
 }
 
 void Cursor::update_overdue_end(TimePoint now) {
-  const Offset position = std::min(find_position(), window_.end);
+  Offset position = find_position();
+  // One stripe has no others to compare with.
+  if (const Candidate* parent = lanes_.front().get_router().get_parent(); parent && lanes_.size() == 1)
+    position = std::max(position, parent->held.end);
+  position = std::min(position, window_.end);
   positions_.emplace_back(now, position);
   while (positions_.size() > 1 && now - positions_[1].first >= kBehindDelay) positions_.pop_front();
   // The stripes advance side by side, so they are out of step by one block of each in any case.
@@ -102,8 +115,10 @@ void Cursor::send_requests(const CursorDemand& demand, PollTimer& timer) {
     lanes_[stripe].send_request(**oldest, timer.now);
     if (demand.max_rate < kUnlimitedRate)
       pacer_.record_transmission(range.size(), demand.max_rate, timer.now, kPacingInterval);
+    // The members that import one stripe share its part of the cap.
     if (enters_site)
-      site_pacers_[stripe].record_transmission(range.size(), stripe_site_rate, timer.now, kPacingInterval);
+      site_pacers_[stripe].record_transmission(range.size() * (1 + supplier->site_client_count), stripe_site_rate,
+                                               timer.now, kPacingInterval);
     *oldest = find_assignment(stripe);
   }
 }

@@ -8,8 +8,10 @@ namespace treecast {
 /// What a member fetches at one position of the log.
 struct CursorDemand {
   Range window;
-  Offset horizon = 0;                 ///< Only repairs are requested beyond it.
-  Offset known_end = 0;               ///< See LaneDemand.
+  Offset horizon = 0;    ///< Only repairs are requested beyond it.
+  Offset known_end = 0;  ///< See LaneDemand.
+  /// By stripe, how far other members wait for this one. Its own gaps must not stall them, so this extends the horizon.
+  std::span<const Offset> awaited_ends;
   uint32_t group_stripes = 0;         ///< Bit mask of the stripes that the group delivers.
   std::span<const Offset> lost_ends;  ///< For each of those stripes: the bytes that are missing below this were lost.
   Rate max_rate = kUnlimitedRate;
@@ -33,6 +35,9 @@ class Cursor {
   Offset find_position() const;
 
  private:
+  /// The median of the stripes' first missing offsets. With `merges_parents`, the stripes of one parent count once, so
+  /// that a slow parent of most stripes does not set the standard.
+  Offset find_median_offset(bool merges_parents) const;
   void update_overdue_end(TimePoint now);
   void send_requests(const CursorDemand& demand, PollTimer& timer);
 

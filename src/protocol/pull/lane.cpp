@@ -1,6 +1,7 @@
 #include "protocol/pull/lane.h"
 
 #include <utility>
+#include "protocol/pull/pull_service.h"
 
 namespace treecast {
 namespace {
@@ -9,6 +10,9 @@ namespace {
 constexpr Duration kDeliveryTimeout = 1200ms;
 /// A parent that lacks the bytes gets the time to replace such a holder of its own.
 constexpr Duration kStarvationTimeout = 3 * kDeliveryTimeout;
+constexpr Duration kFailurePenalty = 2 * kRefreshInterval;
+/// Slowness takes longer to detect, and rarely ends by itself.
+constexpr Duration kSlownessPenalty = 4 * kFailurePenalty;
 
 /// Counts the requests below `end`.
 bool has_credit(const Candidate& candidate, Offset end = kMaxOffset) {
@@ -21,7 +25,10 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
   Candidate* const candidate = router_.handle_holdings(node, holdings, now);
   if (candidate == nullptr) return;
   const StripeRoute& route = holdings.route;
-  candidate->is_behind = route.position < demand_.behind_end || (route.is_backlogged && !demand_.is_backlogged);
+  candidate->is_behind =
+      route.position < demand_.behind_end || (route.is_backlogged && !demand_.is_backlogged) ||
+      route.limited_offset.value_or(kMaxOffset) + context_.layout.get_run_size() * context_.layout.get_stripe_count() <
+          needed_offset_;
 }
 
 void Lane::handle_delivery(MemberIndex node, Range range, Offset held_end, TimePoint now) {
@@ -50,7 +57,7 @@ void Lane::handle_corruption(TimePoint now) {
     const auto is_discarded = [&](Range range) { return !missing_.find_first(range).empty(); };
     if (std::ranges::none_of(candidate.delivered.get_ranges(), is_discarded)) continue;
     candidate.delivered.clear();
-    candidate.penalize(now);
+    candidate.penalty_end = now + candidate.escalate_penalty(kFailurePenalty);
   }
 }
 
@@ -59,9 +66,11 @@ void Lane::review_requests(PollTimer& timer) {
       std::exchange(needed_offset_, missing_.find_first(stripe_, demand_.window.begin).begin);
   if (needed_offset_ != previous_offset) stall_ = {};
   const Urgency urgency = assess_urgency(timer.now);
-  if (needed_offset_ >= demand_.behind_end) checked_lag_size_ = 0;
-  if (urgency >= Urgency::kOverdue) penalize_late_supplier(timer.now);
-  router_.poll({cursor_index_, needed_offset_}, urgency, timer);
+  is_stalled_ = stall_.get_duration(timer.now) >= kDeliveryTimeout;
+  Candidate* const supplier = find_late_supplier();
+  if (supplier && urgency >= Urgency::kOverdue) review_stall(*supplier, timer.now);
+  review_lag(supplier, timer.now);
+  router_.poll({cursor_index_, needed_offset_, urgency == Urgency::kStarved}, urgency, timer);
   for (Candidate& candidate : router_.get_candidates()) review_candidate(candidate, timer.now);
   refused_.erase({0, needed_offset_});
   next_offset_ = needed_offset_;
@@ -80,33 +89,64 @@ Urgency Lane::assess_urgency(TimePoint now) {
   return is_overdue ? Urgency::kOverdue : Urgency::kFlowing;
 }
 
-bool Lane::check_lag(TimePoint now) {
-  const uint64_t lag_size = Range{needed_offset_, demand_.behind_end}.size();
-  if (lag_size == 0 || now < lag_check_time_) return false;
-  lag_check_time_ = now + kDeliveryTimeout;
-  return lag_size >= std::exchange(checked_lag_size_, lag_size);
-}
-
-void Lane::penalize_late_supplier(TimePoint now) {
+Candidate* Lane::find_late_supplier() {
   std::deque<Candidate>& candidates = router_.get_candidates();
   const auto supplier = std::ranges::find_if(
       candidates, [&](const Candidate& other) { return other.requested.contains_value(needed_offset_); });
-  if (supplier == candidates.end()) return;
+  return supplier == candidates.end() ? nullptr : &*supplier;
+}
+
+void Lane::review_stall(Candidate& supplier, TimePoint now) {
   const Duration stall_time =
-      std::min(stall_.get_duration(now), now - supplier->request_time) - 4 * supplier->peer.get_round_trip_time();
-  if (supplier->holds(needed_offset_, now)) {
-    const bool is_stuck = std::min(stall_time, now - supplier->peer.get_data_time()) >= kDeliveryTimeout;
-    // A supplier that is late itself in this stripe solves that problem for both.
-    if (!is_stuck && (supplier->held.end < demand_.overdue_end || !check_lag(now))) return;
-    if (is_stuck) supplier->peer.close_connection();
-  } else if (stall_time < kStarvationTimeout ||
-             !find_holder(needed_offset_, &*supplier, now, [](const Candidate&) { return true; })) {
+      std::min(stall_.get_duration(now), now - supplier.request_time) - 4 * supplier.peer.get_round_trip_time();
+  if (supplier.holds(needed_offset_, now)) {
+    if (std::min(stall_time, now - supplier.peer.get_data_time()) < kDeliveryTimeout) return;
+    supplier.peer.close_connection();
+  } else if (stall_time < kStarvationTimeout + (supplier.route->is_stalled ? 2 * kDeliveryTimeout : 0s) ||
+             !find_holder(needed_offset_, &supplier, now, [](const Candidate&) { return true; })) {
     return;
   }
-  context_.write_log(LogLevel::kDebug, "{} holds up log offset {}", context_.get_name(supplier->peer.get_node()),
+  penalize_supplier(supplier, "has stalled", supplier.escalate_penalty(kFailurePenalty), now);
+}
+
+void Lane::review_lag(Candidate* supplier, TimePoint now) {
+  const bool is_supplier_limited = supplier && supplier->route->limited_offset;
+  const uint64_t lag_size = Range{needed_offset_, demand_.behind_end}.size();
+  // A single stripe is compared with its parent, so it cannot show that the parent is late.
+  const bool may_lag = lag_size > 0 || (is_supplier_limited && context_.layout.get_stripe_count() == 1);
+  if (!may_lag) return lag_.clear();
+  // The members of a host share its processors and its link, so none of them could do better.
+  if (!lag_.check_lag(lag_size, now) || !supplier || supplier->get_distance() == Distance::kHost) return;
+
+  const Offset midpoint = needed_offset_ + Range{needed_offset_, demand_.overdue_end}.size() / 2;
+  if (lag_size == 0 || supplier->held.end < midpoint) {
+    // A supplier that is late itself solves that problem for both, unless it says that it cannot. Its link may be this
+    // member's too, so the penalty only lasts for a trial. A member that overtakes it then finds it behind.
+    if (is_supplier_limited && lag_.try_move(now)) penalize_supplier(*supplier, "is limited", kRefreshInterval, now);
+    return;
+  }
+  // The supplier has had no time yet, or the member itself holds its requests back.
+  if (now - supplier->request_time < kBehindDelay ||
+      (demand_.is_capped && supplier->requested.count_values() < supplier->credit.get_size() / 2)) {
+    return;
+  }
+  lag_.record_own_limit();
+  if (supplier->served_end < midpoint && lag_.try_move(now))
+    penalize_supplier(*supplier, "is slow", supplier->escalate_penalty(kSlownessPenalty), now);
+}
+
+void Lane::penalize_supplier(Candidate& supplier, std::string_view cause, Duration penalty, TimePoint now) {
+  context_.write_log(LogLevel::kDebug, "{} {} at log offset {}", context_.get_name(supplier.peer.get_node()), cause,
                      needed_offset_);
-  supplier->penalize(now);
-  supplier->request_time = now;
+  supplier.penalty_end = now + penalty;
+  supplier.request_time = now;
+}
+
+StripeRoute Lane::get_route() const {
+  StripeRoute route = router_.get_route();
+  route.is_stalled = is_stalled_;
+  if (lag_.is_limited()) route.limited_offset = needed_offset_;
+  return route;
 }
 
 void Lane::review_candidate(Candidate& candidate, TimePoint now) {
@@ -132,8 +172,9 @@ void Lane::review_candidate(Candidate& candidate, TimePoint now) {
     cancel_requests(candidate, {candidate.holds(offset, now) ? candidate.held.end : 0, kMaxOffset});
   } else if (is_overdue && !candidate.holds(offset, now)) {
     const Distance distance = router_.get_parent() ? router_.get_parent()->get_distance() : Distance::kSender;
-    const Candidate* holder =
-        find_holder(offset, &candidate, now, [&](const Candidate& other) { return other.get_distance() <= distance; });
+    const Candidate* holder = find_holder(offset, &candidate, now, [&](const Candidate& other) {
+      return other.get_distance() < distance || (other.get_distance() == distance && !other.is_full);
+    });
     if (holder) cancel_requests(candidate, holder->held);
   }
   // The node has become slower since it was given these requests.
@@ -228,7 +269,8 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
   const bool is_overdue = offset < demand_.overdue_end || stall_.get_duration(now) >= kOverdueDelay;
   Candidate* first = find_holder(offset, nullptr, now, [&](const Candidate& other) {
     if (is_routed && now < other.penalty_end && (is_held || !is_overdue)) return false;
-    return other.get_distance() < parent_distance || (other.get_distance() == parent_distance && !is_held);
+    return other.get_distance() < parent_distance ||
+           (other.get_distance() == parent_distance && !is_held && (&other == parent || !is_routed || !other.is_full));
   });
   if (!first && demand_.is_repair && parent &&
       context_.get_site(parent->peer.get_node()) != context_.get_site(context_.self) &&
@@ -241,7 +283,8 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
   if (!is_overdue) return nullptr;
 
   if (Candidate* const holder = find_holder(offset, first, now, [&](const Candidate& other) {
-        return other.get_distance() <= first->get_distance() && has_credit(other) && now >= other.penalty_end;
+        return other.get_distance() <= first->get_distance() && has_credit(other) && now >= other.penalty_end &&
+               !other.is_full;
       })) {
     return holder;
   }

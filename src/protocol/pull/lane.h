@@ -1,9 +1,13 @@
 #pragma once
 
+#include "protocol/pull/lag_monitor.h"
 #include "protocol/pull/lane_router.h"
 #include "protocol/pull/missing_bytes.h"
 
 namespace treecast {
+
+/// Leaving a parent may bring a second copy across a link, so it takes more evidence than moving an overdue range.
+constexpr Duration kBehindDelay = 3 * kOverdueDelay;
 
 /// What a member asks of one lane.
 struct LaneDemand {
@@ -13,6 +17,7 @@ struct LaneDemand {
   Offset overdue_end = 0;  ///< Most stripes passed this offset some time ago.
   Offset behind_end = 0;   ///< The same for a longer time, which justifies a second copy across a link.
   bool is_repair = false;
+  bool is_capped = false;      ///< A rate cap may hold the requests back.
   bool is_backlogged = false;  ///< Bytes wait for this member's storage, so a backlogged parent is no slower than it.
 };
 
@@ -52,6 +57,8 @@ class Lane {
   void send_request(const Assignment& assignment, TimePoint now);
 
   const LaneRouter& get_router() const { return router_; }
+  /// Sets all fields that concern the stripe alone.
+  StripeRoute get_route() const;
   /// The first missing offset, at the latest review.
   Offset get_needed_offset() const { return needed_offset_; }
   /// The end of what the nodes up to `distance` away are known to hold.
@@ -59,10 +66,13 @@ class Lane {
 
  private:
   Urgency assess_urgency(TimePoint now);
-  /// Returns true, at most once in a timeout, if the lane is behind the others and has not gained on them.
-  bool check_lag(TimePoint now);
-  /// Penalizes the node that holds up the first missing byte, if that byte is known to be somewhere.
-  void penalize_late_supplier(TimePoint now);
+  /// The node from which the first missing byte is requested, or nullptr.
+  Candidate* find_late_supplier();
+  /// Penalizes `supplier` if it delivers nothing, although the first missing byte is known to be somewhere.
+  void review_stall(Candidate& supplier, TimePoint now);
+  /// Finds out whose fault it is if the lane stays behind the others.
+  void review_lag(Candidate* supplier, TimePoint now);
+  void penalize_supplier(Candidate& supplier, std::string_view cause, Duration penalty, TimePoint now);
   void review_candidate(Candidate& candidate, TimePoint now);
   void cancel_requests(Candidate& candidate, Range bounds);
   Candidate* select_supplier(Range range, TimePoint now);
@@ -83,8 +93,8 @@ class Lane {
   Offset next_offset_ = 0;   ///< The stripe has no missing byte below this that is not requested.
   bool is_blocked_ = false;  ///< Nobody can take the range at next_offset_.
   ConditionTimer stall_;
-  TimePoint lag_check_time_ = kInfinitePast;
-  uint64_t checked_lag_size_ = 0;
+  bool is_stalled_ = false;  ///< See StripeRoute.
+  LagMonitor lag_;
 };
 
 }  // namespace treecast

@@ -10,7 +10,6 @@
 namespace treecast {
 namespace {
 
-constexpr Duration kMinPenalty = 2 * kRefreshInterval;
 constexpr Duration kMaxPenalty = 1min;
 constexpr Duration kMinQueryInterval = 100ms;
 /// In each round of a search, about this many of a stripe's first hosts query the sender.
@@ -18,8 +17,8 @@ constexpr uint32_t kSenderQueryCount = 3;
 
 }  // namespace
 
-void Candidate::penalize(TimePoint now) {
-  penalty_end = now + compute_backoff(kMinPenalty, kMaxPenalty, penalty_count++);
+Duration Candidate::escalate_penalty(Duration first_penalty) {
+  return compute_backoff(first_penalty, kMaxPenalty, penalty_count++);
 }
 
 LaneRouter::LaneRouter(const TransferContext& context, PeerTable& peers, StripeIndex stripe)
@@ -66,8 +65,16 @@ Candidate* LaneRouter::handle_holdings(MemberIndex node, const StripeHoldings& h
     return nullptr;
   candidate->route = holdings.route;
   candidate->held = {holdings.need.offset, holdings.held_end};
+  candidate->served_end = holdings.served_end;
+  // Members that cross a site link must ask the same node, which names the other importers.
+  candidate->is_full = holdings.is_full && candidate->get_distance() <= Distance::kSite;
+  candidate->site_client_count = std::ranges::count_if(holdings.importers, [&](uint64_t importer) {
+    return importer < context_.get_member_count() && context_.get_site(importer) == context_.get_site(context_.self);
+  });
   candidate->reply_time = now;
   if (!holdings.importers.empty() || holdings.route.detour) add_candidates(CandidateKind::kPeer);
+  if (holdings.route.detour && state_ == State::kSearching)
+    add_candidate(*holdings.route.detour, CandidateKind::kNeighbour);
   for (const uint64_t importer : holdings.importers)
     add_candidate(static_cast<MemberIndex>(importer), CandidateKind::kPeer);
   return candidate;
@@ -80,7 +87,7 @@ bool LaneRouter::is_importer(const Candidate& candidate) const {
 
 bool LaneRouter::can_wait_at(const Candidate& candidate, TimePoint now) const {
   return candidate.is_usable(now) && !candidate.is_demoted(now) && candidate.route->prospect == Prospect::kRouted &&
-         candidate.route->detour != context_.self &&
+         candidate.route->detour != context_.self && !(urgency_ == Urgency::kStarved && candidate.route->is_stalled) &&
          (candidate.is_earlier || is_importer(candidate) || &candidate == archive_);
 }
 
@@ -119,10 +126,12 @@ void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint 
   state_ = awaits_start ? State::kPending : State::kSearching;
   for (Candidate& candidate : candidates_) {
     if (candidate.kind != CandidateKind::kPredecessor || (awaits_start && &candidate != planned)) break;
+    if (parent && candidate.get_distance() > parent->get_distance()) break;
     if (can_wait_at(candidate, now)) {
-      parent = &candidate;
-      break;
+      if (!parent || !candidate.is_full) parent = &candidate;
+      if (!candidate.is_full) break;
     }
+    if (parent) continue;
     if (!fallback && candidate.is_usable(now) && candidate.route->prospect != Prospect::kTrimmed &&
         candidate.route->detour != context_.self) {
       fallback = &candidate;
@@ -183,7 +192,12 @@ void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
 
     const bool is_last_resort = candidate.peer.get_node() == kSenderIndex && &candidate != &candidates_.front() &&
                                 &candidate != parent_ && !candidate.is_usable(timer.now);
-    if (is_last_resort && (!timer.renew_if_due(sender_draw_time_, kOverdueDelay) || !draw_sender_query())) continue;
+    // The few members that have a path to the sender must use it for all stripes.
+    const bool has_path =
+        candidate.peer.get_reply_time() > std::max(candidate.query_time, timer.now - kRefreshInterval) &&
+        timer.now - kRefreshInterval > candidate.query_time;
+    if (is_last_resort && !has_path && (!timer.renew_if_due(sender_draw_time_, kOverdueDelay) || !draw_sender_query()))
+      continue;
     candidate.query_time = timer.now;
     candidate.peer.add_need(need, timer.now);
     timer.schedule(candidate.peer.get_retry_time(timer.now));
@@ -222,7 +236,7 @@ bool LaneRouter::draw_sender_query() const {
 Candidate* LaneRouter::find_alternative(const Candidate& slow, Offset offset, TimePoint now) {
   for (Candidate& candidate : candidates_) {
     if (candidate.kind != CandidateKind::kPredecessor) break;
-    if (&candidate == &slow || candidate.get_distance() > slow.get_distance()) continue;
+    if (&candidate == &slow || candidate.is_full || candidate.get_distance() > slow.get_distance()) continue;
     if (can_wait_at(candidate, now) || (candidate.holds(offset, now) && !candidate.is_demoted(now))) return &candidate;
   }
   return nullptr;

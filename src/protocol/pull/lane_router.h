@@ -25,6 +25,9 @@ struct Candidate {
   std::optional<StripeRoute> route;  ///< Unset until the node has answered.
   Range held;                        ///< It holds the stripe's bytes in this range.
   bool is_behind = false;            ///< At its latest answer, this member's other stripes had left it behind.
+  Offset served_end = 0;             ///< See StripeHoldings.
+  bool is_full = false;              ///< See StripeHoldings.
+  uint32_t site_client_count = 0;    ///< The other members of this member's site that fetch the stripe from it.
   TimePoint query_time = kInfinitePast;
   TimePoint reply_time = kInfinitePast;
   TimePoint penalty_end = kInfinitePast;  ///< It has failed to deliver, so others come first until then.
@@ -41,7 +44,8 @@ struct Candidate {
   bool holds(Offset offset, TimePoint now) const { return held.contains(offset) && is_usable(now); }
   /// Others are preferred.
   bool is_demoted(TimePoint now) const { return is_behind || now < penalty_end; }
-  void penalize(TimePoint now);
+  /// Returns the duration of the next penalty.
+  Duration escalate_penalty(Duration first_penalty);
 };
 
 /// How much a lane needs to know about its candidates.

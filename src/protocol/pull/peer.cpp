@@ -56,6 +56,7 @@ void Peer::handle_holdings(const Holdings& holdings, TimePoint now) {
   const Duration sample = std::max<Duration>(subtract_timestamps(to_timestamp(now), holdings.echoed_timestamp), 0s);
   // A timeout that is too short costs more than one that is too long, so only a decrease is smoothed.
   round_trip_time_ = std::max(sample, (round_trip_time_ + sample) / 2);
+  reply_time_ = now;
   unanswered_time_ = kInfiniteFuture;
 }
 

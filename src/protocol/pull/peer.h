@@ -44,6 +44,7 @@ class Peer {
   uint64_t get_close_count() const { return close_count_; }
   /// The latest arrival of any bytes on the connection.
   TimePoint get_data_time() const { return data_time_; }
+  TimePoint get_reply_time() const { return reply_time_; }
   TimePoint get_silence_deadline() const { return unanswered_time_ + kOverdueDelay + 2 * round_trip_time_; }
   /// False while the node is silent, and for a time after its connection has failed.
   bool is_reachable(TimePoint now) const { return now < get_silence_deadline() && now >= reconnect_time_; }
@@ -66,6 +67,7 @@ class Peer {
   uint32_t failure_count_ = 0;  ///< Connections that have failed since the latest delivery.
   Duration round_trip_time_{};
   TimePoint unanswered_time_ = kInfiniteFuture;  ///< Of the first query since the node was last heard.
+  TimePoint reply_time_ = kInfinitePast;
   TimePoint unsolicited_time_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;
   TimePoint data_time_ = kInfinitePast;

@@ -25,10 +25,24 @@ bool PullClient::poll(const ServedLog& log, PollTimer& timer) {
     return false;
   answer_skipped_ranges();
   queue_available_ranges(log);
-  while (!ready_.empty() && connection_->is_writable() && send_next_range(log)) {
-  }
-  update_record_size(!ready_.empty() && !connection_->is_writable(), timer.now);
+  is_reading_ = false;
   return true;
+}
+
+uint64_t PullClient::send_record(const ServedLog& log, uint64_t max_size) {
+  // The first records are small, since the path's rate is not yet known.
+  max_size = std::max(std::min({max_size, record_size_, sent_size_ / 8}), kMinRecordSize);
+  if (context_.self == kSenderIndex) has_drained_ |= connection_->get_undelivered_size() < kMinRecordSize / 4;
+  const uint64_t previous_size = sent_size_;
+  while (sent_size_ == previous_size && can_send()) is_reading_ = !send_next_range(log, max_size);
+  return sent_size_ - previous_size;
+}
+
+UplinkPacer::Sample PullClient::take_sample() {
+  const uint64_t undelivered_size = connection_->get_undelivered_size();
+  const uint64_t delivered_size = std::max(Range{undelivered_size, sent_size_}.size(), delivered_size_);
+  return {delivered_size - std::exchange(delivered_size_, delivered_size),
+          !std::exchange(has_drained_, false) && undelivered_size > 0};
 }
 
 bool PullClient::is_fetching(StripeIndex stripe, TimePoint now) const {
@@ -101,7 +115,7 @@ void PullClient::queue_available_ranges(const ServedLog& log) {
   }
 }
 
-bool PullClient::send_next_range(const ServedLog& log) {
+bool PullClient::send_next_range(const ServedLog& log, uint64_t max_size) {
   Range range = pending_.find_first_overlap(ready_.front());
   if (range.empty() || !log.reader.get_available().contains(range)) {
     // The replica has discarded bytes that failed verification, and fetches them again.
@@ -118,24 +132,26 @@ bool PullClient::send_next_range(const ServedLog& log) {
     }
     return false;
   }
-  range.end = std::min(range.end, range.begin + record_size_);
+  range.end = std::min(range.end, range.begin + max_size);
   send_reply({range.begin, log.find_held_end(context_, range.begin, known_reuse_end_)},
              log.reader.share_payload(range));
   const bool is_repair = (group_stripes_ >> context_.layout.get_stripe(range.begin) & 1) != 0;
   context_.count_sent_bytes(is_repair ? range.size() : 0, is_repair ? 0 : range.size());
   sent_size_ += range.size();
+  served_end_ = range.end;
   for (RangeSet* set : {&pending_, &waiting_}) set->erase(range);
   ready_.front().begin = range.end;
   if (ready_.front().empty()) ready_.pop_front();
   return true;
 }
 
-void PullClient::update_record_size(bool is_blocked, TimePoint now) {
+void PullClient::update_record_size(TimePoint now) {
   blocked_duration_ += std::max<Duration>(now - block_time_, 0s);
-  block_time_ = is_blocked ? now : kInfiniteFuture;
-  if (sent_size_ == 0 || now - sample_time_ < 4 * kRecordDuration) return;
-  const Rate path_rate = Rate::from_bytes(std::exchange(sent_size_, 0), std::exchange(blocked_duration_, 0s) + 1us);
-  record_size_ = std::clamp(path_rate.get_byte_count(kRecordDuration), kMinRecordSize, kMaxRecordPayloadSize);
+  block_time_ = connection_->is_writable() ? kInfiniteFuture : now;
+  if (sent_size_ == sampled_size_ || now - sample_time_ < 4 * kRecordDuration) return;
+  const Rate path_rate = Rate::from_bytes(sent_size_ - std::exchange(sampled_size_, sent_size_),
+                                          std::exchange(blocked_duration_, 0s) + 1us);
+  record_size_ = std::min(path_rate.get_byte_count(kRecordDuration), kMaxRecordPayloadSize);
   sample_time_ = now;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/pull/served_log.h"
+#include "protocol/pull/uplink_pacer.h"
 #include "wire/pull_records.h"
 
 namespace treecast {
@@ -13,8 +14,15 @@ class PullClient {
   PullClient(const TransferContext& context, std::unique_ptr<Connection> connection, TimePoint now)
       : context_(context), connection_(std::move(connection)), activity_time_(now), sample_time_(now) {}
 
-  /// Returns false once the connection is of no further use.
+  /// Takes the member's requests. Returns false once the connection is of no further use.
   bool poll(const ServedLog& log, PollTimer& timer);
+  bool can_send() const { return !ready_.empty() && !is_reading_ && connection_->is_writable(); }
+  /// Requires can_send(). Returns the payload's size, which is 0 if the bytes must be read from the disk first.
+  uint64_t send_record(const ServedLog& log, uint64_t max_size);
+  /// Call at the end of each of the server's polls.
+  void update_record_size(TimePoint now);
+  /// Covers the time since the previous call.
+  UplinkPacer::Sample take_sample();
   /// The member is alive.
   void record_activity(TimePoint now) { activity_time_ = now; }
 
@@ -22,8 +30,12 @@ class PullClient {
   std::optional<MemberIndex> get_member() const { return member_; }
   bool is_fetching(StripeIndex stripe, TimePoint now) const;
   const RangeSet& get_pending() const { return pending_; }
+  /// The requests for bytes that this node has yet to receive.
+  const RangeSet& get_waiting() const { return waiting_; }
   /// One past the highest offset that the member has requested.
   Offset get_requested_end() const { return requested_end_; }
+  /// The end of the latest payload.
+  Offset get_served_end() const { return served_end_; }
 
  private:
   /// Returns false for an invalid request.
@@ -32,8 +44,7 @@ class PullClient {
   void answer_skipped_ranges();
   void queue_available_ranges(const ServedLog& log);
   /// Returns false if the next range must be read from the disk first.
-  bool send_next_range(const ServedLog& log);
-  void update_record_size(bool is_blocked, TimePoint now);
+  bool send_next_range(const ServedLog& log, uint64_t max_size);
   void send_reply(const PullReply& reply, Payload payload = {});
 
   const TransferContext& context_;
@@ -42,7 +53,9 @@ class PullClient {
   RangeSet pending_;         ///< Requested, and neither sent nor cancelled.
   RangeSet waiting_;         ///< The part of pending_ that is not in ready_.
   std::deque<Range> ready_;  ///< Each lies within a block. May have bytes that are no longer pending.
+  bool is_reading_ = false;  ///< The first of ready_ awaits the disk.
   Offset requested_end_ = 0;
+  Offset served_end_ = 0;
   uint32_t group_stripes_ = 0;
   Offset known_reuse_end_ = 0;    ///< PullRequest::reuse_end.
   Offset checked_reuse_end_ = 0;  ///< pending_ has no skipped bytes from known_reuse_end_ up to this offset.
@@ -56,9 +69,12 @@ class PullClient {
 
   uint64_t record_size_ = kMaxRecordPayloadSize;
   TimePoint sample_time_;
-  TimePoint block_time_ = kInfiniteFuture;  ///< Since when the connection has held back a ready range.
+  TimePoint block_time_ = kInfiniteFuture;  ///< Since when the connection has not been writable.
   Duration blocked_duration_{};             ///< Since sample_time_.
-  uint64_t sent_size_ = 0;                  ///< Since sample_time_.
+  uint64_t sent_size_ = 0;
+  uint64_t sampled_size_ = 0;    ///< sent_size_ at sample_time_.
+  uint64_t delivered_size_ = 0;  ///< The part of sent_size_ that had arrived at the latest take_sample().
+  bool has_drained_ = false;     ///< Since then, the connection was idle when it was given a record.
 };
 
 }  // namespace treecast

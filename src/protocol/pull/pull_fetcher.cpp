@@ -35,6 +35,8 @@ constexpr double kMinPolicedLoss = 0.06;
 constexpr Duration kHorizon = 2500ms;
 constexpr uint64_t kMinHorizonSize = kMiB * 9 / 4;
 
+constexpr std::array<Offset, kMaxStripeCount> kNoAwaitedEnds{};
+
 uint64_t compute_cycle_size(const StripeLayout& layout) { return layout.get_run_size() * layout.get_stripe_count(); }
 
 }  // namespace
@@ -84,7 +86,7 @@ StripeRoute PullFetcher::get_route(Offset offset, Offset reuse_end) const {
     return {Prospect::kRouted, available.get_contiguous_end(status.retained_begin)};
   if (!puller_) return {Prospect::kRouted, needs_data() ? 0 : kMaxOffset};
   const Cursor& cursor = puller_->find_cursor(offset);
-  StripeRoute route = cursor.get_lanes()[context_.layout.get_stripe(offset)].get_router().get_route();
+  StripeRoute route = cursor.get_lanes()[context_.layout.get_stripe(offset)].get_route();
   route.position = cursor.find_position();
   route.is_backlogged = backlog_.get_duration(sample_time_) >= kOverdueDelay;
   return route;
@@ -207,6 +209,7 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
                     .horizon = window_.get_live_window(horizon_size).end,
                     .known_end = get_known_end(timer.now),
+                    .awaited_ends = awaited_ends_,
                     .group_stripes = has_missed_group_ ? 0 : group_stripes,
                     .lost_ends = losses_.get_lost_ends(),
                     .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
@@ -219,6 +222,7 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   backfill.horizon = window_.get_backfill_window(horizon_size).end;
   backfill.known_end = kMaxOffset;
   backfill.group_stripes = 0;
+  backfill.awaited_ends = kNoAwaitedEnds;
   backfill.max_rate = std::max(subtract_group_rate(cap), is_background ? cap * (1 - kMaxBackgroundGroupShare) : Rate{});
   // The group has no congestion control for one member, so back-fill takes only what it leaves.
   if (!group_rate.is_zero() || is_new) {
@@ -251,6 +255,9 @@ Offset PullFetcher::get_known_end(TimePoint now) const {
   Offset received_end = replica_.get_received().get_upper_bound();
   // A running sender knows better, because a peer may hold bytes of an abandoned branch.
   if (now - kRefreshInterval > context_.tick_time) received_end = std::max(received_end, peer_received_end_);
+  // A dataset's sender never pauses, so silence means that the way to it is cut, for data as well.
+  if (!context_.is_stream() && context_.sender.tick > 0 && now - kRefreshInterval > context_.tick_time)
+    return kMaxOffset;
   return std::max(group_.get_sent_end(now), context_.is_active() ? received_end : kMaxOffset);
 }
 

@@ -31,6 +31,8 @@ class PullFetcher final : public FetchEngine {
   void handle_reply(const Heartbeat& reply, MemberIndex origin, TimePoint now) {
     group_.handle_reply(reply, origin, now);
   }
+  /// See CursorDemand.
+  void set_awaited_ends(std::span<const Offset> ends) { awaited_ends_ = ends; }
   /// See PullServer::RouteProvider.
   StripeRoute get_route(Offset offset, Offset reuse_end) const;
   /// The group's loss if it may stem from a policer that passes unicast, and otherwise zero.
@@ -86,6 +88,7 @@ class PullFetcher final : public FetchEngine {
   LossFrontier losses_;
   std::optional<NeighbourSurvey> survey_;  ///< Unset without --min-rate.
   std::optional<Puller> puller_;           ///< Unset if the member needs no data.
+  std::span<const Offset> awaited_ends_;
   uint32_t packet_size_ = kMaxPacketSize;
   std::optional<uint32_t> final_packet_size_;  ///< Outlasts a change of the parent.
   bool is_group_oversized_ = false;

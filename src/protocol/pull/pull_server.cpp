@@ -39,6 +39,7 @@ void PullServer::handle_query(const HoldingsQuery& query, MemberIndex origin, Ti
 void PullServer::poll(const ServedLog& log, PollTimer& timer) {
   while (std::unique_ptr<Connection> connection = listener_->accept_connection())
     clients_.emplace_back(context_, std::move(connection), timer.now);
+  awaited_ends_ = {};
   for (auto client = clients_.begin(); client != clients_.end();) {
     const bool was_anonymous = !client->get_member();
     if (!client->poll(log, timer)) {
@@ -51,13 +52,78 @@ void PullServer::poll(const ServedLog& log, PollTimer& timer) {
           [&](const PullClient& other) { return &other != &*client && other.get_member() == client->get_member(); });
     }
     requested_end_ = std::max(requested_end_, client->get_requested_end());
+    for (const Range range : client->get_waiting().get_ranges()) {
+      Offset& end = awaited_ends_[context_.layout.get_stripe(range.begin)];
+      end = std::max(end, range.end);
+    }
     ++client;
   }
+  send_records(log, timer);
   for (const auto& [origin, query] : queries_) answer_query(query, origin, log, timer.now);
   queries_.clear();
   std::erase_if(children_,
                 [&](const auto& entry) { return timer.now - entry.second.query_time > 2 * kRefreshInterval; });
   log.reader.set_cache_begin(find_cache_begin(log));
+}
+
+void PullServer::send_records(const ServedLog& log, PollTimer& timer) {
+  if (context_.self == kSenderIndex && pacer_.is_sample_due(timer.now)) sample_uplink(timer.now);
+  while (true) {
+    const auto client = std::ranges::find_if(clients_, &PullClient::can_send);
+    if (client == clients_.end()) pacer_.record_idle();
+    if (client == clients_.end() || !timer.is_due(pacer_.get_ready_time())) break;
+    pacer_.record_transmission(client->send_record(log, pacer_.get_record_size()), timer.now);
+    clients_.splice(clients_.end(), clients_, client);
+  }
+  for (PullClient& client : clients_) client.update_record_size(timer.now);
+}
+
+void PullServer::sample_uplink(TimePoint now) {
+  uint64_t delivered_size = 0;
+  int majority = 0;
+  for (PullClient& client : clients_) {
+    const UplinkPacer::Sample sample = client.take_sample();
+    delivered_size += sample.delivered_size;
+    majority += sample.is_congested ? 1 : sample.delivered_size > 0 ? -1 : 0;
+  }
+  // A single connection has nothing to share.
+  pacer_.add_sample({delivered_size, majority >= 0 && clients_.size() > 1 && delivered_size > 0}, now);
+}
+
+// Of the members that the plan does not assign, those with a lower index come first, so that not all of them leave.
+bool PullServer::is_full(MemberIndex origin, StripeIndex stripe, TimePoint now) const {
+  const Plan& plan = context_.topology->plan;
+  if (plan.get_parent(stripe, origin) == context_.self || compute_distance(context_, origin) == Distance::kHost)
+    return false;
+  const bool is_client = std::ranges::any_of(clients_, [&](const PullClient& client) {
+    return client.is_fetching(stripe, now) && client.get_member() == origin;
+  });
+  uint32_t planned_count = 0;
+  uint32_t served_count = 0;
+  for (StripeIndex other = 0; other < plan.get_stripe_count(); ++other) {
+    for (const MemberIndex child : plan.get_children(other, context_.self))
+      planned_count += compute_distance(context_, child) > Distance::kHost ? 1 : 0;
+    for (const PullClient& client : clients_) {
+      if (!client.is_fetching(other, now) || compute_distance(context_, *client.get_member()) == Distance::kHost)
+        continue;
+      const MemberIndex member = *client.get_member();
+      const bool is_later = is_client && std::pair(member, other) >= std::pair(origin, stripe);
+      served_count += is_later && plan.get_parent(other, member) != context_.self ? 0 : 1;
+    }
+  }
+  return served_count > std::max({planned_count, plan.get_stripe_count(), 2U});
+}
+
+Offset PullServer::find_served_end(MemberIndex origin, TimePoint now) const {
+  const Distance distance = std::min(compute_distance(context_, origin), Distance::kRemote);
+  Offset served_end = 0;
+  for (const PullClient& client : clients_) {
+    const Offset end = client.get_served_end();
+    if (end <= served_end || !client.is_fetching(context_.layout.get_stripe(end - 1), now)) continue;
+    const MemberIndex member = *client.get_member();
+    if (member != origin && compute_distance(context_, member) >= distance) served_end = end;
+  }
+  return served_end;
 }
 
 std::vector<MemberIndex> PullServer::list_clients() const {
@@ -88,7 +154,9 @@ StripeHoldings PullServer::build_holdings(const Need& need, Offset reuse_end, Me
     if (!client.is_fetching(stripe, now)) continue;
     const MemberIndex member = *client.get_member();
     is_client |= member == origin;
-    other_count += member == origin ? 0 : 1;
+    // A starved member has failed to reach the clients in other sites.
+    other_count +=
+        member == origin || (need.is_starved && context_.get_site(member) != context_.get_site(origin)) ? 0 : 1;
     if (member != origin && compute_distance(context_.topology->roster, member, origin) < distance &&
         holdings.importers.size() < kMaxImporterCount) {
       holdings.importers.push_back(member);
@@ -97,6 +165,8 @@ StripeHoldings PullServer::build_holdings(const Need& need, Offset reuse_end, Me
   if (context_.self == kSenderIndex && !is_client && other_count >= kMaxSenderClientsPerStripe) holdings.route = {};
   if (holdings.route.prospect != Prospect::kNone)
     holdings.held_end = log.find_held_end(context_, need.offset, reuse_end);
+  holdings.served_end = find_served_end(origin, now);
+  holdings.is_full = is_full(origin, stripe, now);
   return holdings;
 }
 

@@ -31,8 +31,16 @@ class PullServer {
   bool has_clients() const { return !clients_.empty(); }
   /// One past the highest offset that a member has requested.
   Offset get_requested_end() const { return requested_end_; }
+  /// By stripe, the end of the requests that wait for bytes which this node has yet to receive.
+  std::span<const Offset> get_awaited_ends() const { return awaited_ends_; }
 
  private:
+  /// Gives the clients one record each in turn.
+  void send_records(const ServedLog& log, PollTimer& timer);
+  void sample_uplink(TimePoint now);
+  /// See StripeHoldings.
+  bool is_full(MemberIndex origin, StripeIndex stripe, TimePoint now) const;
+  Offset find_served_end(MemberIndex origin, TimePoint now) const;
   void answer_query(const HoldingsQuery& query, MemberIndex origin, const ServedLog& log, TimePoint now) const;
   StripeHoldings build_holdings(const Need& need, Offset reuse_end, MemberIndex origin, const ServedLog& log,
                                 TimePoint now) const;
@@ -45,6 +53,8 @@ class PullServer {
   std::map<MemberIndex, Child> children_;
   std::vector<std::pair<MemberIndex, HoldingsQuery>> queries_;
   Offset requested_end_ = 0;
+  std::array<Offset, kMaxStripeCount> awaited_ends_{};
+  UplinkPacer pacer_;  ///< Only the sender's gets samples.
 };
 
 }  // namespace treecast

@@ -139,6 +139,7 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
     push_fetcher_->set_child_in_group(fetcher_.is_lagging() && parent_role_.head.has_child_in_group(timer.now));
   if (pull_fetcher_)
     pull_fetcher_->set_child_in_group(fetcher_.is_lagging() && has_site_child_in_group(context_, *parent_role_.server));
+  if (pull_fetcher_) pull_fetcher_->set_awaited_ends(parent_role_.server->get_awaited_ends());
   fetcher_.poll(is_background, is_dormant(timer.now), timer);
   poll_gateways(timer);
   if (push_fetcher_) parent_role_.head.set_backfill_rate(push_fetcher_->get_spare_rate());

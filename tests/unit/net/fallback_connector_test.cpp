@@ -24,6 +24,7 @@ class FakeConnection final : public Connection {
   bool is_writable() const override { return true; }
   std::optional<Record> receive_record() override { return std::nullopt; }
   uint64_t get_received_size() const override { return 0; }
+  uint64_t get_undelivered_size() const override { return 0; }
 
  private:
   Attempt& attempt_;
