@@ -341,8 +341,7 @@ void PullFetcher::try_other_sources(TimePoint now) {
   const std::deque<Lane>& lanes = puller_->get_first_cursor().get_lanes();
   Candidate* const parent = lanes.front().get_router().get_parent();
   if (lanes.size() > 1 || !parent || !parent->holds(lanes.front().get_needed_offset(), now)) return;
-  parent->penalize(now);
-  parent->penalty_end += context_.get_announcement().get_rate_window();
+  parent->penalty_end = now + kRefreshInterval + context_.get_announcement().get_rate_window();
   trial_time_ = now;
 }
 
