@@ -26,7 +26,8 @@ def test_push_is_published_after_a_failed_sync(create_cluster, system_call_fault
     wrapper += [] if has_inotify else ["-e", "inject=inotify_add_watch:error=ENOSPC"]
     receiver.start(wrapper=[*wrapper, *build_preload_wrapper(system_call_faults, FAULT_SYNC_TRIGGER_FILE=trigger_path)])
     receiver.wait_until_ready()
-    source = write_seeded_file(cluster.directory / "source/file", 3 * MB, "file").parent
+    # The label's vote is synced 2 s before the end, and must not be the first sync that fails.
+    source = write_seeded_file(cluster.directory / "source/file", 10 * MB, "file").parent
     sender = cluster.start_send(source, DATASET, "--version", "v1", *ONE_MB_PER_S)
     wait_until(lambda: receiver.get_transfer(DATASET).get("durable_offset"), "a part is stored")
     trigger_path.touch()
