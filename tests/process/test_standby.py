@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import subprocess
 
 import pytest
 
@@ -11,6 +12,7 @@ from support import DATASET, MB, generate_source, get_ejections, probe_gate, pus
 from systemd_support import boot_host
 from tools.testbed.nodes import run_treecast
 from tools.testbed.polling import wait_until
+from tools.testbed.processes import get_binary_path
 from tools.testbed.replaying_producer import ReplaySchedule
 from tools.testbed.seeded_bytes import SeededBytes
 
@@ -156,6 +158,19 @@ def test_cancelled_stream_is_not_revived(cluster, schedule):
     for sender in (standby, start_stream(cluster, schedule, "first"), start_stream(cluster, schedule, "third")):
         assert "was cancelled" in sender.wait_for_report(PERMANENT_EXIT_CODE, timeout_s=60)["error"]
         assert "the producer starts" not in sender.read_log()
+
+
+def test_cancel_at_a_replaced_leader_fails(cluster, schedule):
+    leader, standby = start_stream_hosts(cluster, schedule, offset=1000)
+    leader.pause()
+    produce_and_confirm(schedule, standby, 2000)
+    arguments = ["cancel", STREAM_NAME, "--stream", "--state-dir", leader.state_directory]
+    cancel = cluster.start_process("cancel", [get_binary_path(), *arguments])
+    command = ["find", f"/proc/{cancel.pid}/fd", "-lname", "socket:*"]
+    wait_until(lambda: subprocess.run(command, capture_output=True).stdout or not cancel.is_running(), "cancel waits")
+    leader.resume()
+    assert cancel.wait_for_exit(60) == 1
+    produce_and_confirm(schedule, standby, 3000)
 
 
 def test_ejections_outlast_two_leaders_and_delay_no_take_over(start_cluster):

@@ -46,6 +46,7 @@ StandbyDecision StandbyCommand::decide_for_push(const FleetObservation& fleet) {
   const std::optional<Announcement>& latest = fleet.latest;
   const bool is_own = latest && is_run_of_this_push(*latest, fleet.is_sender_running);
   if (is_own && (!followed_ || latest->generation >= followed_->generation)) followed_ = latest;
+  if (followed_) first_followed_generation_ = std::min(first_followed_generation_, followed_->generation);
   if (is_own && latest->phase == TransferPhase::kConcluded && !fleet.record.is_withdrawn(*latest))
     return {StandbyAction::kReportDelivery};
   const std::string& label = followed_ ? followed_->transfer.version : inputs_.version;
@@ -79,8 +80,10 @@ std::string StandbyCommand::find_later_command(const FleetObservation& fleet, co
   for (const LabelEntry& entry : fleet.record.labels) {
     if (entry.label == label) own_generation = std::max(own_generation, entry.value.generation);
   }
+  // `cancel` may have reached a leader that had not yet noticed its successor.
   const auto is_final_cancellation = [&](const Announcement& run) {
-    return run.phase == TransferPhase::kCancelled && run.transfer.version == label && run.generation >= own_generation;
+    return run.phase == TransferPhase::kCancelled && run.transfer.version == label &&
+           run.generation >= std::min(own_generation, first_followed_generation_);
   };
   if ((followed_ && is_final_cancellation(*followed_)) ||
       std::ranges::any_of(fleet.record.cancellations, is_final_cancellation, &Cancellation::value)) {

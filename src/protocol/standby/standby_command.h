@@ -102,10 +102,11 @@ class StandbyCommand {
   std::string find_later_command(const FleetObservation& fleet, const std::string& label) const;
 
   const Inputs inputs_;
-  std::optional<Announcement> followed_;        ///< The latest known run of this command, on any host.
-  std::optional<uint64_t> initial_generation_;  ///< Of the first observation.
-  uint64_t failed_generation_ = 0;              ///< Of this host's latest push, if that has failed.
-  uint32_t failed_take_over_count_ = 0;         ///< Since the latest run.
+  std::optional<Announcement> followed_;             ///< The latest known run of this command, on any host.
+  uint64_t first_followed_generation_ = UINT64_MAX;  ///< Of the earliest known run of this push.
+  std::optional<uint64_t> initial_generation_;       ///< Of the first observation.
+  uint64_t failed_generation_ = 0;                   ///< Of this host's latest push, if that has failed.
+  uint32_t failed_take_over_count_ = 0;              ///< Since the latest run.
 };
 
 }  // namespace treecast

@@ -48,7 +48,7 @@ StandbyMonitor::StandbyMonitor(Environment& environment, StandbyCommand& command
       budget_(inputs_.quorum.find_neighbour_budget(inputs_.selected_topology->roster)),
       candidacy_time_(now + command.compute_candidacy_delay()),
       latest_time_(now) {
-  start_read();
+  start_read(now);
 }
 
 void StandbyMonitor::handle_message(const Message& message, const Address& source_address, TimePoint now) {
@@ -187,7 +187,8 @@ Duration StandbyMonitor::compute_min_run_age() const {
   return has_progressed ? 0s : kRunAgePerTerm * static_cast<int64_t>(latest.get_branch_generation() / kTermSize);
 }
 
-void StandbyMonitor::start_read() {
+void StandbyMonitor::start_read(TimePoint now) {
+  read_warning_time_ = now + 2 * RosterQuorum::kAbsentVoterTimeout;
   quorum_.emplace(environment_, inputs_.quorum);
   quorum_->start_vote("", nullptr);
 }
@@ -201,6 +202,11 @@ void StandbyMonitor::poll_read(PollTimer& timer) {
     for (const Signed<Announcement>& entry : fleet_.record.announcements) merge_announcement(entry, timer.now);
     for (const Cancellation& entry : fleet_.record.cancellations) merge_announcement(entry, timer.now);
     is_decision_due_ = true;
+  }
+  if (quorum_ && has_surveyed_majority_ && timer.is_due(read_warning_time_)) {
+    read_warning_time_ = kInfiniteFuture;
+    log_change(LogLevel::kWarning, "standby: cannot read the members' record: " +
+                                       quorum_->describe_shortfall(quorum_->get_answered_voters(), "a take-over"));
   }
   if (!history_survey_ && has_surveyed_majority_ && needs_history()) {
     const StandbyCommand::Inputs& command = command_.get_inputs();
@@ -234,7 +240,7 @@ std::optional<StandbyDecision> StandbyMonitor::decide_action(TimePoint now) {
   decision.durable_end = durable_end_;
   if (!decision.starts_run() || (state_ == State::kElected && !quorum_ && now <= *read_time_ + kMaxReadAge))
     return decision;
-  if (state_ == State::kElected && !quorum_) start_read();
+  if (state_ == State::kElected && !quorum_) start_read(now);
   if (fleet_.is_sender_running)
     log_change(LogLevel::kInfo, "standby: the leader is " + fleet_.latest->sender_address.to_string());
   return std::nullopt;

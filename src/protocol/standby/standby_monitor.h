@@ -50,7 +50,7 @@ class StandbyMonitor {
   Duration get_leader_timeout() const;
   /// How old the latest run must be. Nonzero only after a take-over that has added no byte.
   Duration compute_min_run_age() const;
-  void start_read();
+  void start_read(TimePoint now);
   void poll_read(PollTimer& timer);
   bool needs_history() const;
   std::optional<StandbyDecision> decide_action(TimePoint now);
@@ -75,6 +75,7 @@ class StandbyMonitor {
   std::optional<RosterQuorum> quorum_;  ///< Set during a read of the record.
   std::optional<StreamSurvey> history_survey_;
   std::optional<TimePoint> read_time_;  ///< When the latest read ended.
+  TimePoint read_warning_time_;
   bool has_read_history_ = false;
 
   FleetObservation fleet_;

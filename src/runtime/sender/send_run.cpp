@@ -480,8 +480,16 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   }
   report_events(now);
   has_written_withdrawal_ |= operation_->has_written_withdrawal();
-  if (cancel_responder_ && !operation_->get_verdict()->is_unconfirmed)
-    std::exchange(cancel_responder_, {})(kEmptyControlReply);
+  if (cancel_responder_ && !operation_->get_verdict()->is_unconfirmed) {
+    // A record in which a take-over has replaced the cancellation also counts as having stored it.
+    const Announcement* latest = quorum_.get_state().find_fleet_announcement();
+    const bool is_taken_over = latest != nullptr && latest->transfer.kind == TransferKind::kStream &&
+                               latest->generation > announcement_.generation;
+    std::exchange(cancel_responder_, {})(
+        is_taken_over ? format_control_error(fmt::format("the sender at {} has taken the stream over; cancel it there",
+                                                         latest->sender_address.to_string()))
+                      : std::string(kEmptyControlReply));
+  }
   if (cancel_responder_ && operation_->is_finished()) {
     cancel_responder_(format_control_error(
         "the send has stopped, but too few members have confirmed the cancellation, so others may still " +
@@ -613,11 +621,13 @@ void SendRun::answer_eject_requests() {
     const bool is_ejected = operation_->get_members().at(member).is_ejected();
     // The request has no effect while another decision about the member is pending, such as its readmission.
     if (!is_ejected && operation_->eject_member(member)) return false;
-    if (is_ejected && session_ && !session_->get_verdict() &&
-        !ejection_recorder_.is_ejection_stored(announcement_, topology_->roster.members[member].name))
-      return false;
-    respond(is_ejected ? std::string(kEmptyControlReply)
-                       : R"({"error":"the send ended or reached --max-ejected before it stored the ejection"})");
+    const std::optional<Verdict>& verdict = operation_->get_verdict();
+    const bool is_stored =
+        is_ejected && ((verdict && verdict->is_delivered) ||
+                       ejection_recorder_.is_ejection_stored(announcement_, topology_->roster.members[member].name));
+    if (is_ejected && !is_stored && !verdict) return false;
+    respond(is_stored ? std::string(kEmptyControlReply)
+                      : R"({"error":"the send ended or reached --max-ejected before it stored the ejection"})");
     return true;
   });
 }

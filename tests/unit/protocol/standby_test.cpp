@@ -57,6 +57,17 @@ TEST(StandbyCommand, YieldsToAnUnfinishedLaterCommandAndToARetirement) {
   }
 }
 
+TEST(StandbyCommand, YieldsToTheCancellationOfALeaderThatHasASuccessor) {
+  StandbyCommand command({.name = "name", .version = "v2"});
+  command.decide_action({build_push("v2", 10)});
+  FleetObservation fleet{build_push("v2", 20)};
+  Announcement& cancellation = fleet.record.cancellations.emplace_back().value = build_push("v2", 10);
+  cancellation.phase = TransferPhase::kCancelled;
+  EXPECT_EQ(command.decide_action(fleet).action, StandbyAction::kYield);
+  // A standby that starts later follows the operator's repetition of the cancelled push.
+  EXPECT_EQ(StandbyCommand({.name = "name", .version = "v2"}).decide_action(fleet).action, StandbyAction::kContinue);
+}
+
 TEST(StandbyCommand, StartsAfterAnEarlierPushHasStoppedAndAfterItsOwnCanary) {
   Announcement canary = build_push("v2", 10);
   canary.scope = TransferScope::kPartial;

@@ -4,6 +4,7 @@ import dataclasses
 import re
 import shutil
 import statistics
+import sys
 import time
 from pathlib import Path
 
@@ -132,7 +133,7 @@ def check_push(trial: Trial, cluster: Cluster, hosts: list[SenderHost], source: 
 
 def lose_leaders(trial: Trial) -> None:
     """In each round, the leader's host is killed, paused and partitioned in turn."""
-    cluster = trial.start_cluster(ClusterSpec(trial.select_size(5, 3)))
+    cluster = trial.start_cluster(ClusterSpec(trial.select_size(4, 3), receiver_options=("--stream-spool", "1GB")))
     bits_per_s = trial.select_size(200 * MBIT, 8 * MBIT)
     schedule = ReplaySchedule(cluster.directory / "schedule.json", bits_per_s / 8)
     spec = StreamSpec(STREAM_NAME, trial.variant.seed, total_bytes=0)
@@ -148,6 +149,7 @@ def lose_leaders(trial: Trial) -> None:
         leader, standby = hosts
         source = start_push(trial, cluster, leader, standby, f"v{index}")
         resumptions_s[fault].append(lose_leader(trial, leader, standby, fault))
+        print(f"fault {index}, {fault}: resumed after {resumptions_s[fault][-1]:.1f} s", file=sys.stderr)
         check_push(trial, cluster, hosts, source)
         hosts.reverse()
 
