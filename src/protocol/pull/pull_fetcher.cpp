@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kSampleInterval = 50ms;
 /// A member may exceed the sender's cap by this factor; otherwise it could never catch up.
 constexpr double kCatchUpHeadroom = 1.25;
-/// The backlog that storage has although it keeps up.
-constexpr uint64_t kStorageBatchSize = 8 * kMiB;
 /// The share of a limit that unicast may use although the group's data takes all of it.
 constexpr double kMinUnicastShare = 0.03;
 /// The back-fill of rejected bytes leaves room for the group's rate to grow by this factor.
@@ -165,8 +163,7 @@ void PullFetcher::poll_group(PollTimer& timer) {
   const ReplicaStatus& status = replica_.get_status();
   is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && packet_size_ < kStandardPacketSize;
   group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
-  const uint64_t max_backlog_size =
-      std::min(window_.get_size() / 4, kStorageBatchSize + get_goodput().get_byte_count(kHeartbeatInterval));
+  const uint64_t max_backlog_size = compute_max_backlog_size(window_.get_size());
   group_.poll(status.backlog_size > max_backlog_size && status.spool_state == SpoolState::kWritable, timer.now);
   losses_.poll(missing_, get_known_end(timer.now), group_.get_reordering_delay(), timer);
   if (sample_time_ != timer.now) return;
@@ -276,8 +273,8 @@ std::optional<MemberIndex> PullFetcher::get_parent(StripeIndex stripe) const {
 
 RateEstimate PullFetcher::get_estimate() const {
   const uint32_t group_stripes = get_group_stripes();
-  const RateEstimate backlog =
-      group_stripes == 0 ? progress_.get_backlog_limit() : capacity_.apply_limit(progress_.get_backlog_limit());
+  const bool has_group = context_.get_announcement().group.kind != GroupKind::kNone;
+  const RateEstimate& backlog = has_group ? capacity_.get_limit() : progress_.get_backlog_limit();
   // Unicast finds its own rate, so a member without the group only asks the sender to stay near it.
   const RateEstimate network =
       group_stripes == 0 ? RateEstimate{std::max(get_goodput() * 2, kInitialRate)} : group_.get_estimate();
@@ -407,8 +404,7 @@ void PullFetcher::sample_progress(TimePoint now) {
           {outstanding.begin + partial_frame_size, received.get_contiguous_end(outstanding.begin)}),
       .is_awaiting_local_job = status.is_awaiting_local_job};
   progress_.add_sample(sample);
-  capacity_.add_sample(Rate::from_bytes(sample.arrived_size, sample.interval), sample.sender_rate,
-                       progress_.get_backlog_limit(), sample.interval);
+  capacity_.update(progress_, sample);
   const Rate unicast_rate = Rate::from_bytes(std::exchange(unicast_size_, 0), sample.interval);
   unicast_rate_ = update_average(unicast_rate_, unicast_rate, sample.interval, kOverdueDelay);
   peak_unicast_rate_ =

@@ -82,28 +82,27 @@ bool ProgressMonitor::is_overloaded() const { return overload_.get_duration() > 
 void ProgressMonitor::update_backlog_limit(const ProgressSample& sample, double progress_size, uint64_t target_size) {
   progress_rate_ =
       update_average(progress_rate_, progress_size / to_seconds(sample.interval), sample.interval, kGoodputPeriod);
-  const uint64_t backlog_size =
-      sample.is_awaiting_local_job
-          ? 0
-          : std::max(std::max(sample.obtainable_size, sample.transit_size / 2) + sample.unstored_size,
-                     Range{sample.window_size / 2, sample.distance}.size());
+  backlog_size_ = sample.is_awaiting_local_job
+                      ? 0
+                      : std::max(std::max(sample.obtainable_size, sample.transit_size / 2) + sample.unstored_size,
+                                 Range{sample.window_size / 2, sample.distance}.size());
   // An average of the progress alone would trail a sender that speeds up.
   const auto sender_rate = static_cast<double>(sample.sender_rate.get_byte_count(1s));
   const double margin = sample.is_awaiting_local_job ? 0 : progress_size / to_seconds(sample.interval) - sender_rate;
   sustained_margin_ = update_average(sustained_margin_, margin, sample.interval, kSustainedPeriod);
   backlogged_rate_.reset();
-  if (has_group_ && backlog_size > sample.window_size / 5 && !is_lagging_)
+  if (has_group_ && backlog_size_ > sample.window_size / 5 && !is_lagging_)
     backlogged_rate_ = Rate::from_bytes(static_cast<uint64_t>(std::max(sender_rate + sustained_margin_, 0.0)), 1s);
-  if (backlog_size <= target_size / 2) {
+  if (backlog_size_ <= target_size / 2) {
     backlog_limit_ = {kUnlimitedRate};
     // While the sender speeds up, the average shows the earlier supply and not the member's capacity.
     const Rate supply = std::min(Rate::from_bytes(sample.arrived_size, sample.interval), sample.sender_rate);
     progress_rate_ = std::max(progress_rate_, static_cast<double>(supply.get_byte_count(1s)));
     return;
   }
-  const double excess = static_cast<double>(backlog_size) / static_cast<double>(target_size) - 1;
+  const double excess = static_cast<double>(backlog_size_) / static_cast<double>(target_size) - 1;
   const double gain = 1 - std::min(excess * kDrainSharePerTarget, kMaxBacklogDrainShare);
-  const Rate rate = Rate::from_bytes(static_cast<uint64_t>(std::max(progress_rate_, 0.0)), 1s) * gain;
+  const Rate rate = get_progress_rate() * gain;
   backlog_limit_ = {std::max(rate, kProgressRate),
                     sample.unstored_size > target_size / 2 ? RateLimitCause::kStorage : RateLimitCause::kUpstream};
 }
@@ -130,7 +129,10 @@ void ProgressMonitor::update_deficit(const ProgressSample& sample, double progre
     deficit_ = {};
     return;
   }
-  if (sample.missing_size + sample.unstored_size <= target_size * 3 / 2) {
+  const Range excess_backlog{
+      overload_policy_ == OverloadPolicy::kLag ? compute_max_backlog_size(sample.window_size) : 0,
+      sample.unstored_size};
+  if (sample.missing_size + excess_backlog.size() <= target_size * 3 / 2) {
     deficit_ = is_lagging_ ? deficit_ - sample.interval : 0s;
   } else if ((sample.arrived_size > 0 || sample.unstored_size > 0) && !sample.sender_rate.is_zero()) {
     const double progress_share =

@@ -23,6 +23,10 @@ struct ProgressSample {
   bool is_awaiting_local_job = false;  ///< See ReplicaStatus. Counts as an outage, and not as a low rate.
 };
 
+/// With the pull engine, a larger backlog of storage stays in the group's socket, so that the window has room for
+/// repairs.
+constexpr uint64_t compute_max_backlog_size(uint64_t window_size) { return window_size * 3 / 8; }
+
 /// The one measure of a member's progress: how many seconds of data it is behind. From that follow the rate that it
 /// asks of the sender, whether it can follow the sender at all, and whether it is fit to be a parent.
 class ProgressMonitor {
@@ -43,6 +47,10 @@ class ProgressMonitor {
 
   Rate get_goodput() const { return goodput_; }
   Rate get_peak_goodput() const { return peak_goodput_; }
+  /// The rate of the bytes that arrive and do not queue for storage.
+  Rate get_progress_rate() const { return Rate::from_bytes(static_cast<uint64_t>(std::max(progress_rate_, 0.0)), 1s); }
+  /// The bytes that wait for the member: at its parents, in its socket or for its storage.
+  uint64_t get_backlog_size() const { return backlog_size_; }
   /// The sender's rate at which the member's backlog would settle at its target.
   const RateEstimate& get_backlog_limit() const { return backlog_limit_; }
   /// What the member has stored over the last seconds, if it has a backlog and still follows a group.
@@ -75,6 +83,7 @@ class ProgressMonitor {
   LeakyTimer overload_;  ///< The time for which the group's socket has had a queue.
   Rate spare_rate_ = kUnlimitedRate;
   uint64_t unstored_size_ = 0;
+  uint64_t backlog_size_ = 0;
   Rate pace_;  ///< The sender's rate when it last sent.
   Rate goodput_;
   Rate peak_goodput_;
