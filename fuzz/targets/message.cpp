@@ -14,7 +14,9 @@ std::vector<Bytes> generate_seeds() {
            Offer{{announcement, encode_tagged(announcement)}, 1}, Refusal{1, Signed<Announcement>{announcement}, "n2"},
            Probe{}, Request{.missing = ranges}, Heartbeat{}, MtuProbe{.padding = Bytes(9)}, Unbind{},
            Report{.summary = summary}, Admission{.registrations = summary.registrations}, Beacon{}, Skip{ranges},
-           Signed<Notice>{}, NoticeAcknowledgment{}, ScopeQuery{1, "genome"}, ScopeReply{1, true}}) {
+           Signed<Notice>{}, NoticeAcknowledgment{}, ScopeQuery{1, "genome"}, ScopeReply{1, true}, GroupKeyRequest{1},
+           GroupKeyGrant{Bytes(9)},
+           Report{.summary = {.claims = {{.members = ranges, .mac = Mac{1}}}, .receipts = {{3}}}}}) {
     seeds.push_back(encode_tagged(Message{body}));
   }
   return seeds;

@@ -5,7 +5,8 @@ namespace treecast::fuzz {
 
 std::vector<Bytes> generate_seeds() {
   return {encode_roster(parse_roster_csv("name,address,site,rack\na,10.0.0.1,x,1\nb,10.0.0.2,x,2\nc,10.0.1.1,y,1\n")),
-          encode_roster(parse_roster_csv("name,address\na,[::1]:1\nb,[::1]:2\n"))};
+          encode_roster(parse_roster_csv("name,address\na,[::1]:1\nb,[::1]:2\n")),
+          encode_roster(parse_roster_csv("name,address,public_key\na,[::1]:1,\nb,[::1]:2," + std::string(64, 'e')))};
 }
 
 void check_input(ByteView input) {

@@ -5,6 +5,7 @@ namespace treecast::fuzz {
 
 std::vector<Bytes> generate_seeds() {
   return convert_to_seeds({"name,address\na,10.0.0.1:7400\nb,host\n",
+                           "name,address,public_key\na,host," + std::string(64, 'e') + "\nb,host:2,\n",
                            "Title\r\nRack;Name;Site;Address\r\n1;\"a \"\"b\"\"\";x;[::1]:9\r\n"});
 }
 

@@ -12,4 +12,8 @@ namespace treecast {
 void create_cluster_keys(const std::filesystem::path& output_directory,
                          const std::vector<std::string>& scope_patterns = {});
 
+/// Writes a new host key to `output_directory`/`member_name`.key in the same way. Returns its public key, for the
+/// roster's column public_key.
+std::string create_host_key(const std::filesystem::path& output_directory, const std::string& member_name);
+
 }  // namespace treecast

@@ -18,6 +18,7 @@ struct ReceiverOptions {
   std::string name;  ///< The name in the roster. Default: the host name.
   std::string listen_address = "0.0.0.0:7400";
   std::filesystem::path key_file;
+  std::filesystem::path identity_file;  ///< The host key, if the receiver has one. See create_host_key().
   std::filesystem::path data_directory;
   /// For multicast. Default: the interface that holds `listen_address`, or else that of the route to the sender.
   std::string interface_name;

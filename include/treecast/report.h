@@ -38,6 +38,14 @@ struct RepairOrigins {
   uint64_t head_relay_bytes = 0;
 };
 
+/// A delivered member of a dataset that has a host key. The values are hexadecimal.
+struct ReportedReceipt {
+  std::string name;
+  std::string public_key;
+  std::optional<std::string>
+      signature;  ///< Of the dataset, the version, the checksum and `name`. Unset if it did not arrive.
+};
+
 struct SendReport {
   SendResult result = SendResult::kFailed;
   std::optional<std::string> error;  ///< Explains kFailed.
@@ -71,6 +79,8 @@ struct SendReport {
   bool is_stopped = false;  ///< Sender::stop() is the only cause of the failure. Not in the JSON.
   /// Set if a standby reports the verdict of another host: that sender's address. All members are then `unconfirmed`.
   std::optional<std::string> leader;
+  std::vector<ReportedReceipt> receipts;
+  std::string signature;  ///< The sender's, of the JSON text before it. Empty in the reports of releases before 0.5.0.
 };
 
 /// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster

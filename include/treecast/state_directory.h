@@ -47,4 +47,9 @@ struct ReportFilter {
 void visit_reports(const std::filesystem::path& state_directory, const ReportFilter& filter,
                    const std::function<void(const SendReport&)>& visit);
 
+/// Checks the signature and the receipts of each matching stored report with `key_file`, a receiver's or a sender's.
+/// Calls `visit` for each report that passes. Logs an error for each other or unreadable one, and returns their count.
+size_t verify_reports(const std::filesystem::path& state_directory, const ReportFilter& filter,
+                      const std::filesystem::path& key_file, const std::function<void(const SendReport&)>& visit);
+
 }  // namespace treecast

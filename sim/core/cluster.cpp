@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "crypto/sha256.h"
 #include "treecast/error.h"
 
 namespace treecast::sim {
@@ -48,6 +49,7 @@ Cluster::Cluster(ClusterOptions options)
   // Site 0 comes last, so that its node indexes and the sender's form one range.
   std::vector<RosterRow> rows;
   for (uint32_t number = options_.site_count; number-- > 0;) add_site(number, rows);
+  assign_host_keys(rows);
   degrade_links();
   add_sender_host();
   options_.plan.chain_sites |= options_.data_path == DataPath::kRelay && !options_.has_independent_sites;
@@ -90,6 +92,17 @@ void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {
       rows.push_back({node.get_name(), node.get_address(), site_name, fmt::format("r{:06}", rack_index)});
       if (options_.archives.contains_value(node.get_index())) rows.back().role = MemberRole::kArchive;
     }
+  }
+}
+
+void Cluster::assign_host_keys(std::vector<RosterRow>& rows) {
+  size_t keyed_count = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (static_cast<double>(keyed_count) >= options_.keyed_share * static_cast<double>(index + 1)) continue;
+    ++keyed_count;
+    const Signer signer(compute_sha256(as_bytes(rows[index].name)));
+    rows[index].public_key = signer.get_public_key();
+    nodes_[index].get_environment().identity = std::make_shared<Identity>(signer);
   }
 }
 

@@ -48,6 +48,7 @@ struct ClusterOptions {
   PlanParameters plan;
   bool has_independent_sites = false;  ///< See SenderOptions.
   Duration receiver_clock_offset{};    ///< The lead of the receivers' wall clocks over the virtual time.
+  double keyed_share = 0;              ///< This share of the receivers, evenly spread, has host keys.
   NodeOptions node;
   ProcessorOptions processor;  ///< Of each host. The sender's has speed 1, no pauses and no link cost.
 
@@ -93,6 +94,7 @@ class Cluster {
  private:
   static RangeSet get_complement(Range nodes) { return {{0, nodes.begin}, {nodes.end, kMaxOffset}}; }
   void add_site(uint32_t number, std::vector<RosterRow>& rows);
+  void assign_host_keys(std::vector<RosterRow>& rows);
   Domain& add_host(Shard& shard, const ProcessorOptions& processor_options);
   Node& add_node(std::string name, Shard& shard);
   void add_sender_host();

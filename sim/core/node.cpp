@@ -284,7 +284,8 @@ bool Node::send_data(const Destination& destination, const DataHeader& header, u
   return true;
 }
 
-std::unique_ptr<PacketPath> Node::create_path(const Destination& peer, ConnectionEnd end, ConnectionId /*id*/) {
+std::unique_ptr<PacketPath> Node::create_path(const Destination& peer, const Service& /*service*/, ConnectionEnd end,
+                                              ConnectionId /*id*/) {
   return std::make_unique<Path>(*this, peer, end);
 }
 

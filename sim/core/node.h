@@ -135,7 +135,8 @@ class Node final : private Transport, private PacketNetwork {
   void set_group_paused(const Channel& channel, bool is_paused) override;
   TimePoint get_group_backlog_time(const Channel& channel) const override;
   bool is_group_paused() const;
-  std::unique_ptr<PacketPath> create_path(const Destination& peer, ConnectionEnd end, ConnectionId id) override;
+  std::unique_ptr<PacketPath> create_path(const Destination& peer, const Service& service, ConnectionEnd end,
+                                          ConnectionId id) override;
 
   /// If it returns true, the node is polled once the send buffer has room.
   bool check_send_buffer_full();

@@ -35,6 +35,8 @@ void add_layout_options(CLI::App& command, ClusterOptions& options) {
   add_parsed(command, "--rack-spread", options.rack_size_spread, parse_percentage, "Variation of rack sizes (60%)");
   add_parsed(command, "--racks", options.rack_sizes, parse_rack_sizes,
              "Hosts in each rack of each site, such as 14,6/4; replaces the options above");
+  add_parsed(command, "--host-keys", options.keyed_share, parse_percentage,
+             "Share of the receivers with a host key (0%)");
   add_count(command, "--receivers-per-host", options.receivers_per_host, 1000, "Receivers that share a host's link");
   add_choice<DataPath>(
       command, "--data-path", options.data_path,

@@ -5,9 +5,11 @@
 namespace treecast {
 
 void add_keygen_command(CLI::App& application) {
-  CLI::App& command = add_command(application, "keygen", "Create a cluster's sender.key and receiver.key");
+  CLI::App& command =
+      add_command(application, "keygen", "Create a cluster's sender.key and receiver.key, or a host key");
   command.footer(
-      "Examples:\n  treecast keygen --output-dir keys\n  treecast keygen --output-dir team-a --scope 'team-a-*'");
+      "Examples:\n  treecast keygen --output-dir keys\n  treecast keygen --output-dir team-a --scope 'team-a-*'\n"
+      "  treecast keygen --output-dir /etc/treecast --member an0001");
   const auto output_directory = std::make_shared<std::filesystem::path>();
   add_directory_option(command, "--output-dir", *output_directory, "Existing key files are never overwritten")
       ->required();
@@ -16,7 +18,16 @@ void add_keygen_command(CLI::App& application) {
       ->take_all()
       ->allow_extra_args(false)
       ->type_name("GLOB");
-  set_command_action(command, [output_directory, scope_patterns] {
+  const auto member_name = std::make_shared<std::string>();
+  const CLI::Option* const member_option =
+      command.add_option("--member", *member_name, "Create only the host key NAME.key, and print its public key")
+          ->excludes("--scope")
+          ->type_name("NAME");
+  set_command_action(command, [output_directory, scope_patterns, member_name, member_option] {
+    if (*member_option) {
+      print_output(create_host_key(*output_directory, *member_name) + "\n");
+      return kExitSuccess;
+    }
     create_cluster_keys(*output_directory, *scope_patterns);
     for (const char* name : {"sender.key", "receiver.key"}) print_output((*output_directory / name).string() + "\n");
     return kExitSuccess;

@@ -42,6 +42,7 @@ void add_receive_command(CLI::App& application) {
       "  treecast receive --name an0001 --key receiver.key --data-dir /data/treecast");
   const auto options = std::make_shared<ReceiverOptions>();
   add_file_option(command, "--key", options->key_file, "receiver.key, or several concatenated")->required();
+  add_file_option(command, "--identity", options->identity_file, "This host's key, from `keygen --member`");
   add_data_directory_option(command, options->data_directory)->required();
   command.add_option("--name", options->name, "The name in the roster (default: the host name)")->type_name("NAME");
   add_address_option(command, "--listen", options->listen_address, "The address in the roster (default: 0.0.0.0:7400)");

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/status_text.h"
@@ -11,6 +13,8 @@ struct ReportsArguments {
   std::filesystem::path state_directory;
   ReportFilter filter;
   bool is_json = false;
+  bool verifies = false;
+  std::filesystem::path key_file;
 };
 
 std::string format_list_entry(const SendReport& report, const std::string& member_name) {
@@ -19,7 +23,33 @@ std::string format_list_entry(const SendReport& report, const std::string& membe
   return outcome ? line + "  " + escape_text(member_name) + ": " + *outcome + "\n" : line;
 }
 
+std::string describe_receipts(const SendReport& report) {
+  const auto is_signed = [](const ReportedReceipt& receipt) { return receipt.signature.has_value(); };
+  const auto signed_count = static_cast<size_t>(std::ranges::count_if(report.receipts, is_signed));
+  std::string text = fmt::format("signed by the sender, with the receipts of {} of {} delivered members", signed_count,
+                                 report.delivered.size());
+  if (signed_count < report.receipts.size())
+    text += fmt::format("; {} did not arrive", report.receipts.size() - signed_count);
+  return text;
+}
+
+int run_verification(const ReportsArguments& arguments) {
+  if (arguments.key_file.empty()) throw UsageError("--verify needs --key");
+  size_t valid_count = 0;
+  const auto print_report = [&](const SendReport& report) {
+    ++valid_count;
+    print_output(arguments.is_json ? format_json(report) + "\n"
+                                   : format_list_entry(report, arguments.filter.member_name) + "  " +
+                                         describe_receipts(report) + "\n");
+  };
+  const size_t failure_count =
+      verify_reports(arguments.state_directory, arguments.filter, arguments.key_file, print_report);
+  if (valid_count + failure_count == 0) throw Error("no report matches, so nothing was verified");
+  return failure_count == 0 ? kExitSuccess : kExitFailure;
+}
+
 int run_reports(const ReportsArguments& arguments) {
+  if (arguments.verifies) return run_verification(arguments);
   visit_reports(arguments.state_directory, arguments.filter, [&](const SendReport& report) {
     print_output(arguments.is_json ? format_json(report) + "\n"
                                    : format_list_entry(report, arguments.filter.member_name));
@@ -44,6 +74,8 @@ void add_reports_command(CLI::App& application) {
   command.add_option("--since", filter.first_date, "The first date, in UTC")->type_name("YYYY-MM-DD");
   command.add_option("--until", filter.last_date, "The last date, in UTC")->type_name("YYYY-MM-DD");
   command.add_flag("--json", arguments->is_json, "Print the whole reports, one per line");
+  command.add_flag("--verify", arguments->verifies, "Check the signatures and receipts; exit with 1 if a report fails");
+  add_file_option(command, "--key", arguments->key_file, "receiver.key, for --verify");
   set_command_action(command, [arguments] { return run_reports(*arguments); });
 }
 

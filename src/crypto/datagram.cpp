@@ -30,7 +30,10 @@ static_assert(kCounterOffset + sizeof(uint32_t) == kDatagramHeaderSize && kGcmTa
 static_assert(kMaxSessionByteCount / kShortDatagramOverhead < std::numeric_limits<uint32_t>::max(),
               "the byte limit must end a session before a counter value repeats");
 
-uint16_t derive_key_id(const ClusterKey& key) {
+constexpr uint16_t kGroupKeyId = 0;
+
+uint16_t derive_key_id(const ClusterKey& key, KeyRole role) {
+  if (role == KeyRole::kGroup) return kGroupKeyId;
   return load_little_endian<uint16_t>(derive_key(key, encode(std::string("treecast v1 key id"))).data());
 }
 
@@ -81,19 +84,18 @@ bool decrypt_datagram(MutableByteView datagram, HeaderForm form, AesGcm& cipher,
 }  // namespace
 
 struct DatagramSealer::Session {
-  Session(const ClusterKey& key, const SessionId& session_id)
-      : id(session_id), key_id(derive_key_id(key)), cipher(derive_session_key(key, id)) {}
+  Session(const ClusterKey& key, const SessionId& session_id) : id(session_id), cipher(derive_session_key(key, id)) {}
 
   SessionId id;
   uint64_t byte_count = 0;
   /// A random start, with wrap-around, makes nonce reuse unlikely even if two session ids collide.
   uint32_t counter = generate_random<uint32_t>();
-  uint16_t key_id;
   AesGcm cipher;
 };
 
-DatagramSealer::DatagramSealer(const ClusterKey& key, uint64_t max_session_byte_count)
+DatagramSealer::DatagramSealer(const ClusterKey& key, uint64_t max_session_byte_count, KeyRole role)
     : key_(key),
+      key_id_(derive_key_id(key, role)),
       max_session_byte_count_(max_session_byte_count),
       session_(std::make_unique<Session>(key, generate_random<SessionId>())) {
   TREECAST_CHECK(max_session_byte_count <= kMaxSessionByteCount);
@@ -112,7 +114,7 @@ void DatagramSealer::seal(MutableByteView datagram, HeaderForm form) {
   session_->byte_count += datagram.size();
   if (form != HeaderForm::kShort) {
     datagram[0] = form == HeaderForm::kLong ? kWireVersion : kInventoryVersion;
-    store_little_endian(session_->key_id, &datagram[kKeyIdOffset]);
+    store_little_endian(key_id_, &datagram[kKeyIdOffset]);
     std::copy(session_->id.begin(), session_->id.end(), &datagram[kSessionIdOffset]);
   } else {
     datagram[0] = kWireVersion | kShortHeaderFlag;
@@ -185,9 +187,9 @@ class DatagramOpener::SessionCache {
   Entries entries_;
 };
 
-DatagramOpener::DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity)
+DatagramOpener::DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity, KeyRole role)
     : keys_(keys), cache_(std::make_unique<SessionCache>(cache_capacity)) {
-  for (const ClusterKey& key : keys) key_ids_.push_back(derive_key_id(key));
+  for (const ClusterKey& key : keys) key_ids_.push_back(derive_key_id(key, role));
 }
 
 DatagramOpener::DatagramOpener(DatagramOpener&&) noexcept = default;
@@ -227,7 +229,7 @@ OpenResult DatagramOpener::open_long(MutableByteView datagram) {
   std::copy_n(&datagram[kSessionIdOffset], session_id.size(), session_id.begin());
 
   const auto decrypt = std::bind_front(decrypt_datagram, datagram, HeaderForm::kLong);
-  OpenStatus failure = OpenStatus::kUnknownKey;
+  OpenStatus failure = key_id == kGroupKeyId ? OpenStatus::kUnknownSession : OpenStatus::kUnknownKey;
   for (size_t key_index = 0; key_index < keys_.size(); ++key_index) {
     if (key_ids_[key_index] != key_id) continue;
     if (cache_->try_session(keys_[key_index], {session_id, key_index}, decrypt)) {

@@ -47,11 +47,17 @@ constexpr uint64_t kMaxSessionByteCount = uint64_t{1} << 36;
 /// A cached session takes about 1.2 KiB.
 constexpr size_t kDefaultSessionCacheCapacity = 1024;
 
+enum class KeyRole : uint8_t {
+  kCluster,
+  kGroup,  ///< All group keys have one key id, by which a node without the key tells them from a foreign cluster key.
+};
+
 /// Encrypts datagrams under a session of its own. Movable; not thread-safe.
 class DatagramSealer {
  public:
   /// A new session starts whenever the datagrams of the current one exceed `max_session_byte_count`.
-  explicit DatagramSealer(const ClusterKey& key, uint64_t max_session_byte_count = kMaxSessionByteCount);
+  explicit DatagramSealer(const ClusterKey& key, uint64_t max_session_byte_count = kMaxSessionByteCount,
+                          KeyRole role = KeyRole::kCluster);
   DatagramSealer(DatagramSealer&&) noexcept;
   DatagramSealer& operator=(DatagramSealer&&) noexcept;
   ~DatagramSealer();
@@ -64,6 +70,7 @@ class DatagramSealer {
   struct Session;
 
   ClusterKey key_;
+  uint16_t key_id_;
   uint64_t max_session_byte_count_;
   std::unique_ptr<Session> session_;
 };
@@ -73,7 +80,7 @@ enum class OpenStatus : uint8_t {
   kTruncated,
   kUnknownVersion,  ///< The first byte is another wire version, and the key id is one of the key ring's.
   kUnknownKey,
-  kUnknownSession,
+  kUnknownSession,  ///< Also for an unknown group key.
   kAuthenticationFailed
 };
 
@@ -87,7 +94,8 @@ struct OpenResult {
 class DatagramOpener {
  public:
   /// Keeps the keys of the `cache_capacity` most recently used sessions. Only authenticated sessions enter the cache.
-  explicit DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity = kDefaultSessionCacheCapacity);
+  explicit DatagramOpener(const std::vector<ClusterKey>& keys, size_t cache_capacity = kDefaultSessionCacheCapacity,
+                          KeyRole role = KeyRole::kCluster);
   DatagramOpener(DatagramOpener&&) noexcept;
   DatagramOpener& operator=(DatagramOpener&&) noexcept;
   ~DatagramOpener();

@@ -115,6 +115,19 @@ std::optional<Bytes> Handshake::read_message(ByteView message) {
   return payload;
 }
 
+bool Handshake::mix_initiator_key(const Identity& identity) {
+  TREECAST_CHECK(is_complete() && role_ == HandshakeRole::kInitiator);
+  state_.mix_hash(identity.get_public_key());
+  return state_.mix_shared_secret(identity.get_exchange_secret(), peer_ephemeral_key_);
+}
+
+bool Handshake::mix_initiator_key(const PublicKey& public_key) {
+  TREECAST_CHECK(is_complete() && role_ == HandshakeRole::kResponder);
+  const std::optional<ExchangeKey> exchange_key = convert_public_key(public_key);
+  state_.mix_hash(public_key);
+  return exchange_key && state_.mix_shared_secret(ephemeral_secret_, *exchange_key);
+}
+
 SessionSecrets Handshake::derive_session_secrets() const {
   TREECAST_CHECK(is_complete());
   const auto [initiator_secret, responder_secret] = derive_keys<2>(state_.chaining_key, {});

@@ -5,13 +5,15 @@
 //   initiator -> responder   psk, e    ephemeral key (32) | encrypted payload | tag (16)
 //   initiator <- responder   e, ee     the same
 //
-// The pre-shared key is derived from the cluster key. A pattern with static keys, such as XXpsk0, only adds tokens.
+// The pre-shared key is derived from the cluster key. If the initiator has a host key, both ends then apply the token
+// `se` of the pattern KN, so that only the owner of that key can use the session.
 // The first message can be replayed, and its payload has no forward secrecy. The responder therefore knows that its
 // peer is live only when it has opened a message with the session's SessionCipher.
 
 #include <optional>
 
 #include "base/bytes.h"
+#include "crypto/identity.h"
 #include "crypto/keys.h"
 #include "crypto/random.h"
 
@@ -48,6 +50,10 @@ class Handshake {
   [[nodiscard]] std::optional<Bytes> read_message(ByteView message);
 
   bool is_complete() const { return message_count_ == 2; }
+  /// Binds the session to the initiator's host key. Requires is_complete(). Both ends must call it, or neither. The
+  /// first form is the initiator's. Each returns false for an invalid key.
+  [[nodiscard]] bool mix_initiator_key(const Identity& identity);
+  [[nodiscard]] bool mix_initiator_key(const PublicKey& public_key);
   /// Requires is_complete().
   SessionSecrets derive_session_secrets() const;
 

@@ -99,6 +99,13 @@ ReceiverKey derive_receiver_key(const SenderKey& key) {
   return {key.cluster_key, Signer(key.signing_seed).get_public_key(), key.scope};
 }
 
+Verifier create_verifier(const std::vector<ReceiverKey>& keys) {
+  std::vector<ScopedKey> scoped_keys;
+  scoped_keys.reserve(keys.size());
+  for (const ReceiverKey& key : keys) scoped_keys.push_back({key.public_key, key.scope});
+  return Verifier::create_scoped(std::move(scoped_keys));
+}
+
 std::string format_sender_key(const SenderKey& key) {
   return format_key(kSenderKind, {key.cluster_key, key.signing_seed, key.scope});
 }

@@ -38,6 +38,8 @@ struct SenderKey {
 
 SenderKey generate_sender_key(KeyScope scope = {});
 ReceiverKey derive_receiver_key(const SenderKey& key);
+/// Accepts the sender of each key, within its scope.
+Verifier create_verifier(const std::vector<ReceiverKey>& keys);
 
 /// Returns one line, with its line feed.
 std::string format_sender_key(const SenderKey& key);

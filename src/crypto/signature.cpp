@@ -35,6 +35,12 @@ Signature Signer::sign(std::string_view context, ByteView message) const {
   return signature;
 }
 
+std::array<uint8_t, 32> Signer::derive_exchange_secret() const {
+  std::array<uint8_t, 32> secret{};
+  TREECAST_CHECK(crypto_sign_ed25519_sk_to_curve25519(secret.data(), secret_key_.data()) == 0);
+  return secret;
+}
+
 Verifier::Verifier(const std::vector<PublicKey>& public_keys) {
   TREECAST_CHECK(sodium_init() >= 0);
   replace_keys(public_keys);
@@ -76,14 +82,17 @@ std::vector<PublicKey> Verifier::list_excluded_keys(const std::string& name) con
   return select_keys([&](const KeyScope& scope) { return !scope.contains(name); });
 }
 
+std::vector<PublicKey> Verifier::list_accepted_keys() const {
+  return select_keys([this](const KeyScope& scope) { return accepts_scope(scope); });
+}
+
 bool Verifier::accepts_scope(const KeyScope& scope) const {
   return name_ ? scope.contains(*name_) : ignores_scopes_ || !scope.is_limited();
 }
 
 bool Verifier::verify(std::string_view context, ByteView message, const Signature& signature) const {
   const Bytes bytes = build_signed_bytes(context, message);
-  const std::vector<PublicKey> keys = select_keys([this](const KeyScope& scope) { return accepts_scope(scope); });
-  return std::ranges::any_of(keys, [&](const PublicKey& key) {
+  return std::ranges::any_of(list_accepted_keys(), [&](const PublicKey& key) {
     return crypto_sign_verify_detached(signature.data(), bytes.data(), bytes.size(), key.data()) == 0;
   });
 }

@@ -17,7 +17,7 @@ using PublicKey = std::array<uint8_t, 32>;
 /// An Ed25519 private key.
 using SigningSeed = std::array<uint8_t, 32>;
 
-/// The sender's Ed25519 key. Copyable and thread-safe.
+/// A sender's or a host's Ed25519 key. Copyable and thread-safe.
 class Signer {
  public:
   explicit Signer(const SigningSeed& seed);
@@ -25,6 +25,8 @@ class Signer {
   /// `context` names the kind of record, so that a signature is never valid for another kind.
   Signature sign(std::string_view context, ByteView message) const;
   PublicKey get_public_key() const { return public_key_; }
+  /// Returns the corresponding X25519 private key.
+  std::array<uint8_t, 32> derive_exchange_secret() const;
 
  private:
   PublicKey public_key_{};
@@ -63,6 +65,8 @@ class Verifier {
   Verifier without_scopes() const;
   /// The trusted keys whose scope excludes `name`.
   std::vector<PublicKey> list_excluded_keys(const std::string& name) const;
+  /// The keys whose signatures verify() accepts.
+  std::vector<PublicKey> list_accepted_keys() const;
   std::vector<ScopedKey> list_keys() const;
   /// These also apply to all copies of this object.
   void replace_keys(const std::vector<PublicKey>& public_keys);

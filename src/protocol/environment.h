@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "crypto/identity.h"
 #include "protocol/connection/connection.h"
 #include "protocol/counters.h"
 #include "protocol/objects/object_router.h"
@@ -15,7 +16,7 @@ enum class LogLevel : uint8_t { kDebug, kInfo, kWarning };
 /// What the runtime or the simulator supplies to one node. Outlives the node.
 struct Environment {
   Transport& transport;
-  /// Returns 64 random bits, which must not repeat after a restart.
+  /// Returns 64 random bits, which must not repeat after a restart. The runtime's are cryptographically secure.
   std::function<uint64_t()> generate_random;
   /// `text` may contain names and details from other hosts, unescaped.
   std::function<void(LogLevel level, const std::string& text)> write_log;
@@ -27,6 +28,16 @@ struct Environment {
   /// If set, the pull engine moves the unicast data, on all nodes of the fleet alike. It takes less CPU time, and a
   /// slow host delays no other. It is off until it passes the tests of all promises; see journal/pull-engine.md.
   Connector* connector = nullptr;
+  /// A receiver's host key, if it has one, or the sender's key, which its RosterQuorum installs.
+  std::shared_ptr<const Identity> identity;
+  std::optional<Digest> object_secret;  ///< The keys of ObjectCookie::key_box are derived from it.
+
+  std::array<uint8_t, 32> generate_secret() const {
+    std::array<uint8_t, 32> secret{};
+    for (size_t index = 0; index < secret.size(); index += sizeof(uint64_t))
+      store_little_endian(generate_random(), &secret[index]);
+    return secret;
+  }
 };
 
 }  // namespace treecast

@@ -27,6 +27,9 @@ class Transport {
   /// Calls alternate for each transfer. A failure to join is logged, and the member then receives by relay.
   virtual void join_group(const Channel& channel) = 0;
   virtual void leave_group(const Channel& channel) = 0;
+  /// From then on, the transfer's datagrams to the group are sealed under `key`, and those under `key` are opened.
+  virtual void add_group_key(TransferId /*transfer_id*/, const ClusterKey& /*key*/) {}
+  virtual void remove_group_key(const ClusterKey& /*key*/) {}
   /// While a joined group is paused, its packets wait in their socket, or are dropped there at no cost.
   virtual void set_group_paused(const Channel& /*channel*/, bool /*is_paused*/) {}
   /// The arrival time of the group's oldest packet that may still be unread, or kInfiniteFuture.

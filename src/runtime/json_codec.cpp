@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/report_signature.h"
 #include "treecast/doctor.h"
 #include "treecast/error.h"
 #include "treecast/inventory.h"
@@ -55,12 +56,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedLateJoin, name, first_offset)
-// format_json() and parse_send_report() add `files`.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedReceipt, name, public_key, signature)
+// format_json() and parse_send_report() add `files` and `signature`.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendReport, result, error, kind, dataset, version, bytes, checksum,
                                                 started_at, finished_at, duration_s, delivered, ejected, unconfirmed,
                                                 completion_s, conditions, repair_origins, counters, operation,
                                                 not_selected, joined_late, base, removed, forced_roster,
-                                                missed_previous_end, leader)
+                                                missed_previous_end, leader, receipts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,
@@ -87,6 +89,7 @@ struct ReportDocument {
 void from_json(const json& document, ReportDocument& result) {
   document.get_to(result.report);
   result.report.files = document.value("files", std::vector<ReportedFile>());
+  result.report.signature = document.value("signature", "");
 }
 
 std::string format_document(const json& document) {
@@ -139,7 +142,7 @@ SendReport parse_send_report(std::string_view text) {
 std::string format_json(const SendReport& report) {
   std::string text = format_document(report);
   constexpr size_t kMaxAttributeSize = 128;
-  size_t size = text.size() + kMaxAttributeSize;
+  size_t size = text.size() + 2 * kMaxAttributeSize;
   for (const ReportedFile& file : report.files) size += file.path.size() + kMaxAttributeSize;
   text.reserve(size);
   text.pop_back();
@@ -149,6 +152,7 @@ std::string format_json(const SendReport& report) {
     text += format_document(file);
   }
   text += "]}";
+  if (!report.signature.empty()) append_signature_field(text, report.signature);
   return text;
 }
 

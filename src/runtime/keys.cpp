@@ -4,14 +4,23 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/hex.h"
+#include "crypto/host_key_file.h"
 #include "crypto/keys.h"
+#include "crypto/random.h"
 #include "net/descriptor.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
+#include "topology/roster.h"
 #include "treecast/error.h"
 
 namespace treecast {
 namespace {
+
+void require_new_path(const Path& path) {
+  if (get_posix_file_system().get_status(path))
+    throw UsageError(fmt::format("{} already exists, and keys are never overwritten", path.string()));
+}
 
 void write_key_file(const Path& path, const std::string& text) {
   // The mode is set at creation, so that no other user can ever open the file.
@@ -30,15 +39,25 @@ void create_cluster_keys(const std::filesystem::path& output_directory,
   FileSystem& file_system = get_posix_file_system();
   const Path sender_path = output_directory / "sender.key";
   const Path receiver_path = output_directory / "receiver.key";
-  for (const Path& path : {sender_path, receiver_path}) {
-    if (file_system.get_status(path)) {
-      throw UsageError(fmt::format("{} already exists, and keys are never overwritten", path.string()));
-    }
-  }
+  for (const Path& path : {sender_path, receiver_path}) require_new_path(path);
   create_directories(file_system, output_directory);
   write_key_file(sender_path, format_sender_key(key));
   write_key_file(receiver_path, format_receiver_key(derive_receiver_key(key)));
   file_system.sync_directory(output_directory);
+}
+
+std::string create_host_key(const std::filesystem::path& output_directory, const std::string& member_name) {
+  if (member_name.empty() || member_name.size() > kMaxMemberNameSize || member_name.find('/') != std::string::npos) {
+    throw UsageError(fmt::format("--member {:?} must have 1 to {} bytes and no '/', because it names the key file",
+                                 member_name, kMaxMemberNameSize));
+  }
+  const Path path = output_directory / (member_name + ".key");
+  require_new_path(path);
+  create_directories(get_posix_file_system(), output_directory);
+  const auto seed = generate_random<SigningSeed>();
+  write_key_file(path, format_host_key(seed));
+  get_posix_file_system().sync_directory(output_directory);
+  return format_hex(Signer(seed).get_public_key());
 }
 
 }  // namespace treecast

@@ -27,7 +27,8 @@ struct EncodedMember {
 /// member uses is omitted, so that it does not change the roster's digest.
 enum class OptionalColumn : uint8_t {
   kArchives = 1,  ///< A RangeSet of member indexes.
-  kMaxValue = kArchives
+  kPublicKeys,    ///< A RangeSet of member indexes, and the key of each.
+  kMaxValue = kPublicKeys
 };
 
 void encode_optional_columns(const Roster& roster, Encoder& encoder) {
@@ -36,6 +37,11 @@ void encode_optional_columns(const Roster& roster, Encoder& encoder) {
     if (roster.members[member].role == MemberRole::kArchive) archives.insert_value(member);
   }
   if (!archives.empty()) encoder(OptionalColumn::kArchives, archives);
+  const RangeSet keyed_members = roster.list_keyed_members();
+  if (!keyed_members.empty()) encoder(OptionalColumn::kPublicKeys, keyed_members);
+  for (const std::optional<MemberKey>& key : roster.public_keys) {
+    if (key) encoder(*key);
+  }
 }
 
 /// Returns false unless the rest of the input is what encode_optional_columns() writes.
@@ -51,6 +57,15 @@ bool decode_optional_columns(Decoder& decoder, std::vector<RosterRow>& rows) {
         if (archives.empty() || archives.get_upper_bound() > rows.size()) return false;
         for (size_t index = 0; index < rows.size(); ++index) {
           if (archives.contains_value(index)) rows[index].role = MemberRole::kArchive;
+        }
+        break;
+      }
+      case OptionalColumn::kPublicKeys: {
+        RangeSet keyed_members;
+        decoder(keyed_members);
+        if (keyed_members.empty() || keyed_members.get_upper_bound() > rows.size()) return false;
+        for (size_t index = 0; index < rows.size(); ++index) {
+          if (keyed_members.contains_value(index)) decoder(rows[index].public_key.emplace());
         }
         break;
       }
@@ -106,6 +121,10 @@ void append_member(Roster& roster, RosterRow row) {
   const bool is_new_host =
       is_new_rack || row.address.ip != roster.members.back().address.ip || row.address == Address{};
   if (!row.address_error.empty()) roster.address_errors.emplace(roster.members.size(), std::move(row.address_error));
+  if (row.public_key) {
+    roster.public_keys.resize(roster.members.size());
+    roster.public_keys.push_back(row.public_key);
+  }
   if (is_new_site) roster.site_names.push_back(std::move(row.site));
   if (is_new_rack) roster.rack_names.push_back(std::move(row.rack));
   roster.members.push_back({.name = std::move(row.name),
@@ -125,6 +144,14 @@ std::optional<MemberIndex> Roster::find_member(std::string_view name) const {
   return *position;
 }
 
+RangeSet Roster::list_keyed_members() const {
+  RangeSet keyed_members;
+  for (MemberIndex member = 0; member < public_keys.size(); ++member) {
+    if (public_keys[member]) keyed_members.insert_value(member);
+  }
+  return keyed_members;
+}
+
 std::vector<RosterRow> Roster::list_rows() const {
   std::vector<RosterRow> rows;
   rows.reserve(members.size());
@@ -133,7 +160,8 @@ std::vector<RosterRow> Roster::list_rows() const {
                     .address = member.address,
                     .site = site_names[member.site],
                     .rack = rack_names[member.rack],
-                    .role = member.role});
+                    .role = member.role,
+                    .public_key = find_public_key(static_cast<MemberIndex>(rows.size()))});
   }
   for (const auto& [member, error] : address_errors) rows[member].address_error = error;
   return rows;
@@ -154,6 +182,8 @@ Roster build_roster(std::vector<RosterRow> rows) {
 
   Roster roster{.members_by_name = build_unique_index(rows, &RosterRow::name, "name")};
   build_unique_index(rows, &RosterRow::address, "address");
+  if (std::ranges::any_of(rows, [](const RosterRow& row) { return row.public_key.has_value(); }))
+    build_unique_index(rows, &RosterRow::public_key, "public_key");
   roster.members.reserve(rows.size());
   for (RosterRow& row : rows) append_member(roster, std::move(row));
   if (roster.site_names.size() > kMaxSiteCount) {

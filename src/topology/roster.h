@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/range_set.h"
 
 namespace treecast {
 
@@ -24,6 +25,9 @@ enum class MemberRole : uint8_t {
   kOrdinary,
   kArchive,  ///< Supplies the bytes of a stream that the other members have trimmed.
 };
+
+/// The Ed25519 public key of a host key.
+using MemberKey = std::array<uint8_t, 32>;
 
 struct Member {
   std::string name;
@@ -45,6 +49,7 @@ struct RosterRow {
   std::string address_error;  ///< Why `address` is all zeros.
   size_t position = 0;        ///< Orders the hosts of a rack, ahead of their addresses. See continue_roster().
   MemberRole role = MemberRole::kOrdinary;
+  std::optional<MemberKey> public_key;
 };
 
 /// The receivers of a transfer, sorted by site, rack, position and address, so that row order has no effect and each
@@ -56,13 +61,18 @@ struct Roster {
   std::vector<MemberIndex> members_by_name;  ///< Sorted by name, for find_member.
   /// Why members have no address. Not encoded, so only the node that read the file knows it.
   std::map<MemberIndex, std::string> address_errors;
+  std::vector<std::optional<MemberKey>> public_keys;  ///< By member. May end with the last one that has a key.
 
   std::optional<MemberIndex> find_member(std::string_view name) const;
+  std::optional<MemberKey> find_public_key(MemberIndex member) const {
+    return member < public_keys.size() ? public_keys[member] : std::nullopt;
+  }
+  RangeSet list_keyed_members() const;
   /// The inverse of build_roster(), by member index.
   std::vector<RosterRow> list_rows() const;
 };
 
-/// Throws UsageError for an empty roster, a duplicate name or address, or an exceeded limit.
+/// Throws UsageError for an empty roster, a duplicate name, address or public key, or an exceeded limit.
 Roster build_roster(std::vector<RosterRow> rows);
 
 /// Returns the site of the member whose IP address shares the longest prefix with `sender_address`.

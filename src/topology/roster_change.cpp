@@ -47,6 +47,7 @@ RosterChange compare_rosters(const Roster& previous, const Roster& next) {
     if (const std::optional<MemberIndex> member = previous.find_member(row.name)) {
       const RosterRow& previous_row = previous_rows[*member];
       --change.removed_count;
+      change.rekeyed_count += row.public_key != previous_row.public_key;
       change.moved_count +=
           row.address != previous_row.address || row.site != previous_row.site || row.rack != previous_row.rack;
     } else {

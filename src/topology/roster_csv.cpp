@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "base/hex.h"
 #include "topology/csv_reader.h"
 #include "topology/roster_checks.h"
 #include "treecast/error.h"
@@ -27,6 +28,7 @@ struct Columns {
   std::optional<size_t> site;
   std::optional<size_t> rack;
   std::optional<size_t> role;
+  std::optional<size_t> public_key;
 };
 
 [[noreturn]] void throw_line_error(size_t line_number, std::string_view cause) {
@@ -43,13 +45,23 @@ std::optional<size_t> find_column(const CsvRecord& header, std::string_view titl
   return column;
 }
 
+/// To ignore another spelling would silently turn the authentication off.
+std::optional<size_t> find_public_key_column(CsvRecord header) {
+  for (std::string& title : header.fields) {
+    std::string letters = title;
+    std::erase_if(letters, boost::is_any_of(" _-"));
+    if (boost::iequals(letters, "publickey")) title = "public_key";
+  }
+  return find_column(header, "public_key");
+}
+
 Columns find_columns(CsvRecord header) {
   if (!header.fields.empty() && header.fields.front().starts_with(kUtf8ByteOrderMark)) {
     header.fields.front().erase(0, kUtf8ByteOrderMark.size());
     std::erase(header.fields.front(), '"');
   }
   return {find_column(header, "name"), find_column(header, "address"), find_column(header, "site"),
-          find_column(header, "rack"), find_column(header, "role")};
+          find_column(header, "rack"), find_column(header, "role"),    find_public_key_column(header)};
 }
 
 /// Removes the header and the lines above it from `text`.
@@ -76,6 +88,14 @@ MemberRole parse_role(const std::string& field, size_t line_number) {
         fmt::format("the role {:?} resembles 'archive'; write 'archive', or another name for a member that is none",
                     field));
   return MemberRole::kOrdinary;
+}
+
+/// The error does not quote `field`, which may be a private key.
+std::optional<MemberKey> parse_public_key(const std::string& field, size_t line_number) {
+  if (field.empty()) return std::nullopt;
+  if (MemberKey key{}; parse_hex(field, key)) return key;
+  throw_line_error(line_number,
+                   "the public_key must be empty, or the 64 hexadecimal digits that 'treecast keygen --member' prints");
 }
 
 std::string get_field(const CsvRecord& record, std::optional<size_t> column) {
@@ -166,6 +186,7 @@ Roster parse_roster_csv(std::string_view text, const AddressResolver& resolver) 
     check_no_row_is_quoted(*record, delimiter, columns);
     std::tie(rows.emplace_back(), hosts.emplace_back()) = parse_row(*record, columns);
     rows.back().role = parse_role(get_field(*record, columns.role), record->line_number);
+    rows.back().public_key = parse_public_key(get_field(*record, columns.public_key), record->line_number);
   }
   if (const auto line_number = reader.get_error_line_number()) {
     throw_line_error(*line_number, "unbalanced quotation mark; quote the whole field, and double the marks inside it");

@@ -42,8 +42,9 @@ struct HandshakePayload {
   /// In the first message: the service that the initiator asks for.
   uint64_t channel_id = 0;
   uint64_t session_tag = 0;
+  uint32_t member = 0;  ///< In the first message: the initiator's index in the service's roster.
 
-  void visit_fields(auto& visit) { visit(capabilities, Fixed{channel_id}, Fixed{session_tag}); }
+  void visit_fields(auto& visit) { visit(capabilities, Fixed{channel_id}, Fixed{session_tag}, member); }
 };
 
 }  // namespace treecast

@@ -67,11 +67,12 @@ struct DoctorReply {
   /// A reply goes to the run's sender_address, as a transfer's reports do. If the request came from another address,
   /// a copy with this field goes there.
   std::optional<Address> translated_address;
-  bool is_host_name = false;  ///< `name` was not configured; see ReceiverName.
+  bool is_host_name = false;            ///< `name` was not configured; see ReceiverName.
+  std::optional<PublicKey> public_key;  ///< Of the member's host key.
 
   void visit_fields(auto& visit) {
     visit(sequence_number, Fixed{challenge}, name, software_version, receive_buffer_size, unicast_packet_size,
-          group_packet_size, disk, reached_peers, translated_address, is_host_name);
+          group_packet_size, disk, reached_peers, translated_address, is_host_name, public_key);
   }
 };
 

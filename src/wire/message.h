@@ -9,6 +9,7 @@
 #include "wire/connection_signal.h"
 #include "wire/data_packet.h"
 #include "wire/doctor_messages.h"
+#include "wire/group_key.h"
 #include "wire/history_messages.h"
 #include "wire/holdings.h"
 #include "wire/name_hash.h"
@@ -44,8 +45,11 @@ struct Refusal {
   std::string actual_name;
   bool is_revoked = false;  ///< The record has a revocation of the offered label.
   bool is_out_of_scope = false;
+  bool lacks_host_key = false;  ///< The member's identity is not the one in its roster row.
 
-  void visit_fields(auto& visit) { visit(offered_generation, held, actual_name, is_revoked, is_out_of_scope); }
+  void visit_fields(auto& visit) {
+    visit(offered_generation, held, actual_name, is_revoked, is_out_of_scope, lacks_host_key);
+  }
 };
 
 /// What a binding carries. A member has one binding for its reports, in the tree of stripe 0, and one per stripe for
@@ -209,8 +213,14 @@ struct Admission {
   uint64_t generation = 0;
   uint64_t epoch = 0;
   std::vector<Registration> registrations;
+  /// One member of each claim or vote with a wrong MAC. The child then stops merging MACs, and passes later rejections
+  /// on to the children that report these members. Only the forger's ancestors thus end up sending longer reports.
+  RangeSet rejected_members;
+  RangeSet receipt_members;  ///< The sender has their receipts.
 
-  void visit_fields(auto& visit) { visit(Fixed{child_token}, generation, epoch, registrations); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{child_token}, generation, epoch, registrations, rejected_members, receipt_members);
+  }
 };
 
 /// Sent to the group by the sender, and by a site's root that does not receive the sender's beacons.
@@ -252,7 +262,7 @@ using MessageBody =
                  ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
                  StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply, BlockQuery, BlockReply,
                  MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal, HoldingsQuery, Holdings,
-                 LeaderQuery, LeaderReply, ScopeQuery, ScopeReply>;
+                 LeaderQuery, LeaderReply, ScopeQuery, ScopeReply, GroupKeyRequest, GroupKeyGrant>;
 
 struct Message {
   MessageBody body;

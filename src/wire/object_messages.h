@@ -36,10 +36,12 @@ struct ObjectQuery {
   Timestamp timestamp = 0;
   uint32_t packet_size = 0;
   uint8_t dscp = 0;
-  uint64_t cookie = 0;  ///< From the supplier's latest ObjectCookie.
+  uint64_t cookie = 0;         ///< From the supplier's latest ObjectCookie.
+  uint32_t sender_key_id = 0;  ///< A SenderKeyId, in a sender's query for a log.
 
   void visit_fields(auto& visit) {
-    visit(object, ranges, Fixed{transfer_tag}, Fixed{timestamp}, packet_size, dscp, Fixed{cookie});
+    visit(object, ranges, Fixed{transfer_tag}, Fixed{timestamp}, packet_size, dscp, Fixed{cookie},
+          Fixed{sender_key_id});
   }
 };
 
@@ -48,8 +50,11 @@ struct ObjectQuery {
 struct ObjectCookie {
   uint32_t transfer_tag = 0;
   uint64_t cookie = 0;
+  /// If not empty, the object's bytes are encrypted, and this is the StreamCipherKey, sealed to the origin of the
+  /// query.
+  Bytes key_box;
 
-  void visit_fields(auto& visit) { visit(Fixed{transfer_tag}, Fixed{cookie}); }
+  void visit_fields(auto& visit) { visit(Fixed{transfer_tag}, Fixed{cookie}, key_box); }
 };
 
 }  // namespace treecast

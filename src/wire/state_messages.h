@@ -121,10 +121,13 @@ struct VoteRequest {
   std::string name;
   std::string label;  ///< May be empty.
   NameHash recipient_name;
-  uint8_t dscp = 0;         ///< For the reply.
-  PublicKey signing_key{};  ///< A member does not vote on a name outside this key's scope.
+  uint8_t dscp = 0;            ///< For the reply.
+  PublicKey signing_key{};     ///< A member does not vote on a name outside this key's scope.
+  uint32_t sender_key_id = 0;  ///< A SenderKeyId, if the reply needs a MAC.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, kind, name, label, recipient_name, dscp, signing_key); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{token}, kind, name, label, recipient_name, dscp, signing_key, Fixed{sender_key_id});
+  }
 };
 
 struct VoteReply {
@@ -139,10 +142,11 @@ struct VoteReply {
   /// The fleet's version, if its key is no longer trusted, so that the member's record omits it.
   std::string earlier_fleet_label;
   uint64_t earlier_fleet_generation = 0;
+  std::optional<Mac> mac;
 
   void visit_fields(auto& visit) {
     visit(Fixed{token}, vote, fault, is_current, has_dataset, unfinished, version_generation, earlier_fleet_label,
-          earlier_fleet_generation);
+          earlier_fleet_generation, mac);
   }
 };
 

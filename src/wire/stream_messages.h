@@ -2,6 +2,7 @@
 
 // Direct queries about a node's copy of a stream, for late joins, take-overs and fork checks.
 
+#include "crypto/mac.h"
 #include "wire/announcement.h"
 
 namespace treecast {
@@ -66,8 +67,11 @@ struct ExtentQuery {
   std::optional<Signed<Announcement>> fence;  ///< The member adopts it before it answers.
   /// If set, the member answers from its disk, with a SpoolSummary of this stream and its stored announcement.
   std::optional<TransferIdentity> transfer;
+  uint32_t sender_key_id = 0;  ///< A SenderKeyId, if the reply needs a MAC.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, stream_name, entry_margin, fence, transfer); }
+  void visit_fields(auto& visit) {
+    visit(Fixed{token}, stream_name, entry_margin, fence, transfer, Fixed{sender_key_id});
+  }
 };
 
 struct ExtentReply {
@@ -77,8 +81,9 @@ struct ExtentReply {
   std::optional<Signed<ReleasePoint>> release_point;  ///< From the sender.
   bool has_failed = false;                            ///< The member cannot open or read its copy, so it has no extent.
   std::optional<SpoolSummary> spool;                  ///< See ExtentQuery::transfer.
+  std::optional<Mac> mac;
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, extent, announcement, release_point, has_failed, spool); }
+  void visit_fields(auto& visit) { visit(Fixed{token}, extent, announcement, release_point, has_failed, spool, mac); }
 };
 
 /// No frame header of a stream is longer.

@@ -2,6 +2,7 @@
 
 // What a subtree tells the sender. Heads merge their children's summaries with their own, in stripe 0.
 
+#include "crypto/mac.h"
 #include "wire/announcement.h"
 
 namespace treecast {
@@ -16,8 +17,11 @@ struct Claim {
   std::optional<Digest> published_digest;
   /// The sender run that produced the stream frame that ends at `durable_end`, or 0 if there is none or it is unknown.
   uint64_t run_id = 0;
+  uint64_t first_offset = 0;  ///< With `mac`: that of the members' Registration, which has no MAC.
+  /// Set if the members have host keys: the aggregate of their MACs for the sender. No head can change such a claim.
+  std::optional<Mac> mac;
 
-  void visit_fields(auto& visit) { visit(members, durable_end, epoch, published_digest, run_id); }
+  void visit_fields(auto& visit) { visit(members, durable_end, epoch, published_digest, run_id, first_offset, mac); }
 };
 
 /// A receiver takes a new random incarnation whenever it may hold less than it has claimed. It makes no claim until
@@ -148,12 +152,23 @@ struct Vote {
   std::optional<Digest> checksum;               ///< Unset if the label is free.
   std::optional<Signed<LabelBinding>> binding;  ///< The highest in rank that the members hold. Not yet verified.
   bool is_unconfirmed = false;                  ///< The members started without a record, so they may have lost one.
+  std::optional<Mac> mac;                       ///< As in a Claim.
 
   /// Votes with equal keys can be merged.
   auto get_key() const { return std::tuple(state, is_durable, has_label_vote, checksum, is_unconfirmed); }
   void visit_fields(auto& visit) {
-    visit(members, state, is_durable, has_label_vote, checksum, binding, is_unconfirmed);
+    visit(members, state, is_durable, has_label_vote, checksum, binding, is_unconfirmed, mac);
   }
+};
+
+/// A keyed member's signature of a ReceiptStatement, from its publication of a dataset until the sender acknowledges
+/// it.
+struct Receipt {
+  MemberIndex member = 0;
+  Signature signature{};
+
+  auto operator<=>(const Receipt&) const = default;
+  void visit_fields(auto& visit) { visit(member, signature); }
 };
 
 struct Summary {
@@ -162,9 +177,10 @@ struct Summary {
   std::vector<Registration> registrations;
   std::vector<Fault> faults;
   std::vector<ConditionSet> conditions;
-  std::vector<Vote> votes;  ///< With distinct keys.
+  std::vector<Vote> votes;  ///< Those without a MAC have distinct keys.
+  std::vector<Receipt> receipts;
 
-  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, votes); }
+  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, votes, receipts); }
 };
 
 }  // namespace treecast

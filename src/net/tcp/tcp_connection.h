@@ -69,6 +69,7 @@ class TcpConnection final : public Connection {
   std::optional<Record> receive_record() override;
   uint64_t get_received_size() const override;
   uint64_t get_undelivered_size() const override { return stream_ ? stream_->get_undelivered_size() : 0; }
+  std::optional<MemberIndex> get_peer_member() const override { return peer_member_; }
 
  private:
   friend class TcpConnectionPool;
@@ -80,6 +81,7 @@ class TcpConnection final : public Connection {
   TcpConnectionPool& pool_;
   ClusterKey cluster_key_;
   CapabilitySet capabilities_;
+  std::optional<MemberIndex> peer_member_;
   std::unique_ptr<TcpHandshake> handshake_;  ///< Set while connecting.
   std::vector<Record> early_records_;        ///< Queued while connecting.
   size_t early_size_ = 0;

@@ -122,9 +122,9 @@ void TcpConnector::accept_sockets() {
 void TcpConnector::start_handshake(std::unique_ptr<TcpSocket> socket) {
   if (handshakes_.size() == kMaxHandshakeCount) handshakes_.pop_front();
   const auto entry = handshakes_.insert(handshakes_.end(), {TimePoint::clock::now() + kHandshakeTimeout});
-  const auto find_dscp = [this](const HandshakePayload& request) -> std::optional<uint8_t> {
+  const auto find_service = [this](const HandshakePayload& request) {
     const ServiceListener* const listener = find_listener(request);
-    return listener ? std::optional(listener->get_service().channel.dscp) : std::nullopt;
+    return listener ? &listener->get_service() : nullptr;
   };
   const auto complete_handshake = [this, entry](std::optional<TcpSession> session) {
     handshakes_.erase(entry);
@@ -132,7 +132,7 @@ void TcpConnector::start_handshake(std::unique_ptr<TcpSocket> socket) {
     if (listener) listener->queue_session(std::move(*session));
   };
   entry->handshake =
-      std::make_unique<TcpHandshake>(loop_, std::move(socket), options_.get_keys(), find_dscp, complete_handshake);
+      std::make_unique<TcpHandshake>(loop_, std::move(socket), options_.get_keys(), find_service, complete_handshake);
 }
 
 TcpConnector::ServiceListener* TcpConnector::find_listener(const HandshakePayload& request) const {

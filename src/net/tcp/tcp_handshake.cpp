@@ -5,6 +5,7 @@
 #include "base/tagged_codec.h"
 #include "crypto/datagram.h"
 #include "crypto/session_cipher.h"
+#include "protocol/connection/member_authentication.h"
 
 namespace treecast {
 namespace {
@@ -27,10 +28,11 @@ TcpHandshake::TcpHandshake(EventLoop& loop, std::unique_ptr<TcpSocket> socket, c
                            const Service& service, Completion completion)
     : loop_(loop),
       stage_(Stage::kConnecting),
+      service_(service),
       completion_(std::move(completion)),
       session_{.socket = std::move(socket),
                .cluster_key = key,
-               .parameters = {get_local_capabilities(), service.channel.id, service.session_tag}} {
+               .parameters = {get_local_capabilities(), service.channel.id, service.session_tag, service.member}} {
   loop_.watch_descriptor(session_.socket->get_descriptor(), [this] { handle_event(); });
   loop_.set_descriptor_interest(session_.socket->get_descriptor(), false, true);
 }
@@ -82,13 +84,14 @@ TcpHandshake::Stage TcpHandshake::handle_request(ByteView message) {
         handshake_.emplace(HandshakeRole::kResponder, key, build_prologue()).read_message(message);
     if (!payload) continue;
     const std::optional<HandshakePayload> request = decode_tagged<HandshakePayload>(*payload);
-    const std::optional<uint8_t> dscp = request ? service_filter_(*request) : std::nullopt;
-    if (!dscp) return Stage::kFailed;
+    const Service* const service = request ? service_filter_(*request) : nullptr;
+    if (!service) return Stage::kFailed;
     session_.cluster_key = key;
     session_.parameters = *request;
     session_.parameters.capabilities = get_local_capabilities().intersect(request->capabilities);
-    session_.socket->set_dscp(*dscp);
-    if (!send_message({get_local_capabilities()})) return Stage::kFailed;
+    session_.socket->set_dscp(service->channel.dscp);
+    if (!send_message({get_local_capabilities()}) || !require_member(*handshake_, *service, request->member))
+      return Stage::kFailed;
     session_.secrets = handshake_->derive_session_secrets();
     return Stage::kAwaitingProof;
   }
@@ -98,7 +101,7 @@ TcpHandshake::Stage TcpHandshake::handle_request(ByteView message) {
 TcpHandshake::Stage TcpHandshake::handle_reply(ByteView message) {
   const std::optional<Bytes> payload = handshake_->read_message(message);
   const std::optional<HandshakePayload> reply = payload ? decode_tagged<HandshakePayload>(*payload) : std::nullopt;
-  if (!reply) return Stage::kFailed;
+  if (!reply || !prove_member(*handshake_, service_)) return Stage::kFailed;
   session_.parameters.capabilities = get_local_capabilities().intersect(reply->capabilities);
   session_.secrets = handshake_->derive_session_secrets();
   GcmTag proof{};

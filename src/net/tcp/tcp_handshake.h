@@ -31,8 +31,8 @@ class TcpHandshake {
  public:
   /// Runs once, inside the loop, and may destroy the TcpHandshake. Gets nullopt after a failure or refusal.
   using Completion = std::function<void(std::optional<TcpSession>)>;
-  /// Returns the DSCP value of a requested service, or nullopt to refuse it.
-  using ServiceFilter = std::function<std::optional<uint8_t>(const HandshakePayload&)>;
+  /// Returns the requested service, or nullptr to refuse it.
+  using ServiceFilter = std::function<const Service*(const HandshakePayload&)>;
 
   /// The initiator. `socket` may still be connecting.
   TcpHandshake(EventLoop& loop, std::unique_ptr<TcpSocket> socket, const ClusterKey& key, const Service& service,
@@ -61,6 +61,7 @@ class TcpHandshake {
 
   EventLoop& loop_;
   Stage stage_;
+  Service service_;  ///< The initiator's.
   std::vector<ClusterKey> keys_;
   ServiceFilter service_filter_;
   Completion completion_;

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/payload.h"
+#include "crypto/identity.h"
 #include "wire/announcement.h"
 #include "wire/capabilities.h"
 
@@ -47,6 +48,9 @@ class Connection {
   virtual uint64_t get_received_size() const = 0;
   /// The bytes of the records sent that are still queued or in flight.
   virtual uint64_t get_undelivered_size() const = 0;
+  /// For an accepted connection: the peer's Service::member, which it has proved if that member has a host key. Unset
+  /// if the connection has no handshake, as in the simulator.
+  virtual std::optional<MemberIndex> get_peer_member() const { return std::nullopt; }
 };
 
 /// What a connection is for. The channel selects the cluster key and the DSCP value.
@@ -55,6 +59,9 @@ struct Service {
   uint64_t session_tag = 0;  ///< Both ends must agree on it and on channel.id.
   uint32_t max_packet_size = kStandardPacketSize;
   uint32_t sibling_count = 1;  ///< About so many connections share a link. Together they should compete like one.
+  MemberIndex member = 0;      ///< This node.
+  std::shared_ptr<const Identity> identity;  ///< Set if the roster has a public key for `member`.
+  std::shared_ptr<const Topology> topology;  ///< A listener requires the host keys of this roster, if it is set.
 };
 
 /// Connections to a service are refused unless its listener exists.

@@ -65,6 +65,7 @@ class DatagramConnector::Handle final : public Connection {
   }
   uint64_t get_received_size() const override { return session_.get_received_size(); }
   uint64_t get_undelivered_size() const override { return session_.get_undelivered_size(); }
+  std::optional<MemberIndex> get_peer_member() const override { return entry_.path->get_peer_member(); }
 
  private:
   Entry& entry_;
@@ -117,7 +118,7 @@ DatagramConnector::Entry& DatagramConnector::add_entry(const Address& address, c
   entry.token = token;
   entry.peer = {.address = address, .channel = service.channel};
   entry.session_tag = service.session_tag;
-  entry.path = network_.create_path(entry.peer, end, id);
+  entry.path = network_.create_path(entry.peer, service, end, id);
   entry.session.emplace(*entry.path, service, address.get_header_size());
   return entry;
 }

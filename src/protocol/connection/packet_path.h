@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/connection/connection.h"
 #include "protocol/connection/packet.h"
 #include "protocol/transport.h"
 #include "wire/capabilities.h"
@@ -17,6 +18,8 @@ class PacketPath {
   [[nodiscard]] virtual bool accept_hello(ByteView hello) = 0;
   /// Those that both ends have. Empty before accept_hello().
   virtual CapabilitySet get_capabilities() const = 0;
+  /// See Connection::get_peer_member().
+  virtual std::optional<MemberIndex> get_peer_member() const { return std::nullopt; }
   /// Sends a single packet, even while send_data() fails.
   virtual void send_control(const ConnectionPackets& packet) = 0;
   /// Returns false, having sent nothing, under back-pressure. The event loop polls again once that has ended.
@@ -31,7 +34,8 @@ class PacketNetwork {
   virtual ~PacketNetwork() = default;
 
   /// `id` is in the header of the packets that arrive for this path.
-  virtual std::unique_ptr<PacketPath> create_path(const Destination& peer, ConnectionEnd end, ConnectionId id) = 0;
+  virtual std::unique_ptr<PacketPath> create_path(const Destination& peer, const Service& service, ConnectionEnd end,
+                                                  ConnectionId id) = 0;
 };
 
 /// True if the environment variable TREECAST_ENGINE selects the pull engine. See Environment::connector.

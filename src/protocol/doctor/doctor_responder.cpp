@@ -101,6 +101,7 @@ void DoctorResponder::begin_run(const Channel& run, TimePoint now) {
                  .software_version = inputs_.software_version,
                  .receive_buffer_size = inputs_.receive_buffer_size,
                  .is_host_name = inputs_.is_host_name};
+  if (environment_.identity) state.reply.public_key = environment_.identity->get_public_key();
   if (run.group.kind == GroupKind::kNone || !inputs_.may_join_group(now)) return;
   state.reply.group_packet_size = 0;
   environment_.transport.join_group(state.channel);

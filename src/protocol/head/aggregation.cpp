@@ -1,6 +1,7 @@
 #include "protocol/head/aggregation.h"
 
 #include <cmath>
+#include <functional>
 #include <tuple>
 
 #include "base/check.h"
@@ -12,6 +13,8 @@ constexpr size_t kMaxClaimCount = 12;
 constexpr size_t kMaxBucketCount = 10;
 /// The others are reported once these are acknowledged.
 constexpr size_t kMaxRegistrationCount = 800;
+/// Likewise. They fill about ten packets, which delay the next report by 100 ms.
+constexpr size_t kMaxReceiptCount = 140;
 constexpr size_t kMaxFaultCount = 24;
 
 /// Merges adjacent elements, the cheapest pair first, until at most `max_count` remain and no pair costs zero.
@@ -33,7 +36,17 @@ void merge_adjacent(std::vector<T>& elements, size_t max_count, auto compute_cos
   }
 }
 
+void unite_entries(Claim& target, const Claim& added) {
+  target.members.insert_all(added.members);
+  target.epoch = std::min(target.epoch, added.epoch);
+}
+
 void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
+  std::vector<Claim> authenticated_claims;
+  std::erase_if(claims, [&](const Claim& claim) {
+    if (claim.mac) authenticated_claims.push_back(claim);
+    return claim.mac.has_value();
+  });
   std::sort(claims.begin(), claims.end(), [](const Claim& left, const Claim& right) {
     return std::tie(left.published_digest, left.run_id, left.durable_end) <
            std::tie(right.published_digest, right.run_id, right.durable_end);
@@ -50,9 +63,9 @@ void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
       },
       [](Claim& lower, const Claim& upper) {
         TREECAST_CHECK(lower.durable_end <= upper.durable_end && lower.published_digest == upper.published_digest);
-        lower.members.insert_all(upper.members);
-        lower.epoch = std::min(lower.epoch, upper.epoch);
+        unite_entries(lower, upper);
       });
+  std::ranges::move(authenticated_claims, std::back_inserter(claims));
 }
 
 /// Replaces the excess registrations with a claim of no bytes, which tells the sender that their members are alive.
@@ -94,11 +107,44 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
   target.insert(target.end(), source.begin(), source.end());
 }
 
+void unite_entries(Vote& target, const Vote& added) {
+  target.members.insert_all(added.members);
+  if (outranks(added.binding, target.binding)) target.binding = added.binding;
+}
+
 void merge_vote(std::vector<Vote>& votes, const Vote& added) {
-  const auto existing = std::ranges::find(votes, added.get_key(), &Vote::get_key);
+  const auto is_same = [&](const Vote& vote) { return !vote.mac && vote.get_key() == added.get_key(); };
+  const auto existing = added.mac ? votes.end() : std::ranges::find_if(votes, is_same);
   if (existing == votes.end()) return votes.push_back(added);
-  existing->members.insert_all(added.members);
-  if (outranks(added.binding, existing->binding)) existing->binding = added.binding;
+  unite_entries(*existing, added);
+}
+
+/// A member that changes its parent is reported on two paths for a second. Its MAC would cancel out in their sum.
+template <typename T>
+void merge_authenticated_list(std::vector<T>& entries, size_t capacity, auto get_statement) {
+  const auto get_order = [&](const T& entry) { return std::pair(entry.mac.has_value(), get_statement(entry)); };
+  std::ranges::stable_sort(entries, {}, get_order);
+  std::vector<T> merged;
+  for (T& added : entries) {
+    const auto absorb_added = [&](T& target) {
+      T united = target;
+      unite_entries(united, added);
+      const uint64_t new_count = united.members.count_values() - target.members.count_values();
+      if (new_count == 0) return true;
+      if (new_count < added.members.count_values() || compute_field_size(united) > capacity) return false;
+      add_to_aggregate(*united.mac, *added.mac);
+      target = std::move(united);
+      return true;
+    };
+    const auto first_equal = std::ranges::lower_bound(merged, get_order(added), {}, get_order);
+    if (!added.mac || std::none_of(first_equal, merged.end(), absorb_added)) merged.push_back(std::move(added));
+  }
+  entries = std::move(merged);
+}
+
+bool has_mac(const auto& element) {
+  if constexpr (requires { element.mac; }) return element.mac.has_value();
+  return false;
 }
 
 /// Distributes list elements over parts of bounded size.
@@ -111,7 +157,8 @@ class SummarySplitter {
   void add_element(std::vector<T> Summary::*list, T element) {
     const size_t size = compute_field_size(element);
     if constexpr (requires { element.members; }) {
-      if (const std::vector<Range>& ranges = element.members.get_ranges(); size > capacity_ && ranges.size() > 1) {
+      const std::vector<Range>& ranges = element.members.get_ranges();
+      if (size > capacity_ && ranges.size() > 1 && !has_mac(element)) {
         const uint64_t middle = ranges[ranges.size() / 2].begin;
         T upper = element;
         upper.members.erase({0, middle});
@@ -143,6 +190,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(summary.claims, other.claims);
   append_all(summary.registrations, other.registrations);
   append_all(summary.faults, other.faults);
+  append_all(summary.receipts, other.receipts);
   for (const Vote& vote : other.votes) merge_vote(summary.votes, vote);
   for (const ConditionSet& added : other.conditions) {
     const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
@@ -170,6 +218,18 @@ void compact_summary(Summary& summary, uint64_t offset_tolerance) {
   compact_claims(summary.claims, offset_tolerance);
   if (summary.statistics) compact_statistics(*summary.statistics);
   summary.faults.resize(std::min(summary.faults.size(), kMaxFaultCount));
+  std::ranges::sort(summary.receipts);
+  summary.receipts.resize(std::min(summary.receipts.size(), kMaxReceiptCount));
+}
+
+void merge_authenticated_entries(Summary& summary, size_t capacity) {
+  if (std::ranges::any_of(summary.claims, has_mac<Claim>)) {
+    merge_authenticated_list(summary.claims, capacity, [](const Claim& claim) {
+      return std::tie(claim.durable_end, claim.published_digest, claim.run_id, claim.first_offset);
+    });
+  }
+  if (std::ranges::any_of(summary.votes, has_mac<Vote>))
+    merge_authenticated_list(summary.votes, capacity, std::mem_fn(&Vote::get_key));
 }
 
 std::vector<Summary> split_summary(Summary summary, size_t capacity) {
@@ -182,6 +242,7 @@ std::vector<Summary> split_summary(Summary summary, size_t capacity) {
   add_list(&Summary::faults);
   add_list(&Summary::conditions);
   add_list(&Summary::votes);
+  add_list(&Summary::receipts);
   return splitter.take_parts();
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/identity/statements.h"
 #include "protocol/pull/pull_service.h"
 #include "protocol/rate/pacer.h"
 
@@ -54,8 +55,9 @@ void Announcer::restart() {
 
 void Announcer::handle_refusal(const Refusal& refusal, MemberIndex origin, TimePoint now) {
   if (refusal.offered_generation != context_.sender.generation) return;
-  if (!refusal.is_out_of_scope && refusal.actual_name == context_.get_name(origin)) return;
-  const std::string detail = fmt::format("the address answers as \"{}\"", refusal.actual_name);
+  if (!refusal.is_out_of_scope && !refusal.lacks_host_key && refusal.actual_name == context_.get_name(origin)) return;
+  const std::string detail =
+      refusal.lacks_host_key ? kWrongIdentityDetail : fmt::format("the address answers as \"{}\"", refusal.actual_name);
   const Fault fault = refusal.is_out_of_scope
                           ? Fault{origin, EjectionReason::kOutOfScope, kOutOfScopeDetail}
                           : Fault{origin, EjectionReason::kWrongName, detail.substr(0, kMaxDetailSize)};

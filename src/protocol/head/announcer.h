@@ -35,7 +35,8 @@ class Announcer {
   void repeat_notice(MemberIndex member, TimePoint now);
   void poll(PollTimer& timer);
 
-  /// Appends a fault for each roster address that recently answered with another name, or refused the key's scope.
+  /// Appends a fault for each roster address that recently answered with another name or host key, or refused the key's
+  /// scope.
   void collect_faults(Summary& summary, TimePoint now);
 
  private:

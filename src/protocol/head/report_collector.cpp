@@ -37,6 +37,47 @@ void ReportCollector::collect_summaries(Summary& summary, TimePoint now) {
   }
 }
 
+void ReportCollector::forward_rejections(const RangeSet& rejected_members) const {
+  if (rejected_members.empty()) return;
+  std::map<Token, RangeSet> named_members;
+  for (const Part& part : parts_) {
+    const auto add_members = [&](const auto& entry) {
+      if (entry.mac) named_members[part.parent_token].insert_all(entry.members);
+    };
+    std::ranges::for_each(part.summary.claims, add_members);
+    std::ranges::for_each(part.summary.votes, add_members);
+  }
+  for (const auto& [parent_token, members] : named_members) {
+    RangeSet unnamed_members = rejected_members;
+    unnamed_members.erase_all(members);
+    Admission admission{.rejected_members = rejected_members};
+    admission.rejected_members.erase_all(unnamed_members);
+    if (!admission.rejected_members.empty()) send_admission(parent_token, std::move(admission));
+  }
+}
+
+void ReportCollector::acknowledge_receipts(const RangeSet& members) {
+  if (members.empty()) return;
+  for (Part& part : parts_) {
+    Admission admission;
+    std::erase_if(part.summary.receipts, [&](const Receipt& receipt) {
+      const bool is_acknowledged = members.contains_value(receipt.member);
+      if (is_acknowledged) admission.receipt_members.insert_value(receipt.member);
+      return is_acknowledged;
+    });
+    if (!admission.receipt_members.empty()) send_admission(part.parent_token, std::move(admission));
+  }
+}
+
+void ReportCollector::send_admission(Token parent_token, Admission admission) const {
+  const ChildBinding* binding = head_.find_binding(parent_token);
+  if (binding == nullptr) return;
+  admission.child_token = binding->get_request().child_token;
+  admission.generation = context_.sender.generation;
+  admission.epoch = context_.sender.epoch;
+  context_.send(binding->get_member(), std::move(admission));
+}
+
 void ReportCollector::forward_admissions(std::vector<Registration> admitted) {
   std::sort(admitted.begin(), admitted.end());
   for (Part& part : parts_) {
@@ -44,13 +85,8 @@ void ReportCollector::forward_admissions(std::vector<Registration> admitted) {
     const auto first_admitted = std::partition(reported.begin(), reported.end(), [&](const Registration& registration) {
       return !std::binary_search(admitted.begin(), admitted.end(), registration);
     });
-    const ChildBinding* binding = head_.find_binding(part.parent_token);
-    if (binding != nullptr && first_admitted != reported.end()) {
-      context_.send(binding->get_member(), Admission{binding->get_request().child_token,
-                                                     context_.sender.generation,
-                                                     context_.sender.epoch,
-                                                     {first_admitted, reported.end()}});
-    }
+    if (first_admitted != reported.end())
+      send_admission(part.parent_token, {.registrations = {first_admitted, reported.end()}});
     reported.erase(first_admitted, reported.end());
   }
 }

@@ -16,6 +16,10 @@ class ReportCollector {
   void collect_summaries(Summary& summary, TimePoint now);
   /// Sends each admitted registration to the children that reported it.
   void forward_admissions(std::vector<Registration> admitted);
+  /// The same for the receipts of `members`.
+  void acknowledge_receipts(const RangeSet& members);
+  /// Tells each child which of `rejected_members` it has named under a MAC. See Admission.
+  void forward_rejections(const RangeSet& rejected_members) const;
 
  private:
   struct Part {
@@ -25,6 +29,9 @@ class ReportCollector {
     TimePoint arrival_time;
     Summary summary;
   };
+
+  /// Adds the binding's token and the sender's state. Sends nothing if the binding has ended.
+  void send_admission(Token parent_token, Admission admission) const;
 
   const TransferContext& context_;
   const RepairHead& head_;

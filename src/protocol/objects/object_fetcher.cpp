@@ -21,8 +21,7 @@ bool ObjectRouter::handle_message(const Message& message) const {
   const auto* reply = std::get_if<ObjectCookie>(&message.body);
   const auto entry = reply != nullptr ? fetchers_.find(reply->transfer_tag) : fetchers_.end();
   if (entry == fetchers_.end()) return false;
-  ObjectFetcher& fetcher = *entry->second;
-  if (std::exchange(fetcher.query_.cookie, reply->cookie) != reply->cookie) fetcher.outstanding_.clear();
+  entry->second->handle_cookie(*reply);
   return true;
 }
 
@@ -44,18 +43,35 @@ ObjectFetcher::ObjectFetcher(Environment& environment, Inputs inputs, TimePoint 
       retransmission_timeout_(kMinRetransmissionTimeout),
       progress_time_(now),
       pacing_time_(now) {
+  if (environment.identity && inputs_.origin == kSenderIndex && inputs_.object.kind != ObjectKind::kDigested)
+    query_.sender_key_id = compute_sender_key_id(environment.identity->get_public_key());
   environment_.object_router.fetchers_[query_.transfer_tag] = this;
 }
 
 ObjectFetcher::~ObjectFetcher() { environment_.object_router.fetchers_.erase(query_.transfer_tag); }
+
+void ObjectFetcher::handle_cookie(const ObjectCookie& reply) {
+  if (reply.cookie == query_.cookie) return;
+  std::optional<StreamCipherKey> key;
+  if (!reply.key_box.empty()) {
+    const std::optional<Bytes> bytes =
+        environment_.identity ? environment_.identity->open_box(reply.key_box) : std::nullopt;
+    if (!bytes || bytes->size() != sizeof(StreamCipherKey)) return;
+    std::ranges::copy(*bytes, key.emplace().begin());
+  }
+  key_ = key;
+  query_.cookie = reply.cookie;
+  outstanding_.clear();
+}
 
 void ObjectFetcher::handle_data(Range range, ByteView payload, Timestamp timestamp, TimePoint now) {
   const Range accepted = range.intersect(inputs_.range);
   if (received_.insert(accepted) == 0) return;
   if (!payload.empty()) {
     bytes_.resize(std::max<size_t>(bytes_.size(), accepted.end - get_begin()));
-    std::ranges::copy(payload.subspan(accepted.begin - range.begin, accepted.size()),
-                      &bytes_[accepted.begin - get_begin()]);
+    const MutableByteView target = MutableByteView(bytes_).subspan(accepted.begin - get_begin(), accepted.size());
+    std::ranges::copy(payload.subspan(accepted.begin - range.begin, accepted.size()), target.begin());
+    if (key_) apply_stream_cipher(*key_, accepted.begin, target);
   }
   timeout_count_ = 0;
   progress_time_ = now;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "crypto/stream_cipher.h"
 #include "protocol/transfer_context.h"
 
 namespace treecast {
@@ -40,14 +41,16 @@ class ObjectFetcher {
  private:
   friend class ObjectRouter;
 
+  void handle_cookie(const ObjectCookie& reply);
   void handle_data(Range range, ByteView payload, Timestamp timestamp, TimePoint now);
   void finish_queries(size_t count);
   bool send_query(TimePoint now);
 
   Environment& environment_;
   Inputs inputs_;
-  ObjectQuery query_;                  ///< The latest.
-  std::vector<RangeSet> outstanding_;  ///< The ranges of each outstanding query, the oldest first.
+  ObjectQuery query_;                   ///< The latest.
+  std::vector<RangeSet> outstanding_;   ///< The ranges of each outstanding query, the oldest first.
+  std::optional<StreamCipherKey> key_;  ///< From the cookie in query_.
   RangeSet received_;
   Bytes bytes_;  ///< From get_begin() on.
   uint32_t packet_count_;

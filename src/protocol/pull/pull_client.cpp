@@ -52,6 +52,7 @@ bool PullClient::is_fetching(StripeIndex stripe, TimePoint now) const {
 bool PullClient::handle_request(const Record& record, const ServedLog& log, TimePoint now) {
   const std::optional<PullRequest> request = decode_tagged<PullRequest>(record.message);
   if (!request || request->member >= context_.get_member_count()) return false;
+  if (connection_->get_peer_member().value_or(request->member) != request->member) return false;
   if (std::max(request->waiting.get_upper_bound(), request->immediate.get_upper_bound()) > kMaxOffset) return false;
   member_ = request->member;
   activity_time_ = now;

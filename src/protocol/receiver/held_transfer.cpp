@@ -6,11 +6,6 @@
 #include "wire/version1.h"
 
 namespace treecast {
-namespace {
-
-constexpr char kAbsentFromRoster[] = "this receiver's name matches no member of the roster, or several; set --name";
-
-}  // namespace
 
 std::optional<SessionKey> find_session_key(const Message& message) {
   if (const auto* request = std::get_if<Request>(&message.body))
@@ -107,7 +102,8 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
   // A take-over supplies no roster before it has imported the frames.
   if (const auto* query = std::get_if<ObjectQuery>(&message.body);
       query && !session_ && announcement_.value.is_fenced && query->object == ObjectId::from_stream(get_id())) {
-    if (auto responder = ObjectResponder::accept_query(context_.environment, message, source_address))
+    if (auto responder = ObjectResponder::accept_sender_query(context_.environment, context_.verifier, message,
+                                                              source_address, announcement_.value.generation))
       responder->send_log(*replica_, StripeLayout{announcement_.value});
   }
   if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
@@ -118,7 +114,7 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
       context.send(kSenderIndex, NoticeAcknowledgment{notice->value.sequence_number});
   }
   if (std::holds_alternative<ObjectQuery>(message.body)) {
-    return answer_object_query(session_->get_context(), *replica_, message, source_address);
+    return answer_object_query(session_->get_context(), *replica_, message, source_address, &context_.verifier);
   }
   session_->handle_message(message, source_address, now);
 }
@@ -147,9 +143,9 @@ TransferSnapshot HeldTransfer::get_snapshot(TimePoint now) const {
                : build_transfer_snapshot(announcement_.value, replica_->get_status(), notice_, now - start_time_);
   snapshot.replica.durable_content_size = recovery_.get_durable_content_size(snapshot.replica);
   snapshot.gap = replica_->get_gap();
-  if (is_absent_from_roster_ && snapshot.state != TransferState::kComplete) {
+  if (is_absent_from_roster() && snapshot.state != TransferState::kComplete) {
     snapshot.state = TransferState::kFailed;
-    snapshot.detail = kAbsentFromRoster;
+    snapshot.detail = describe_exclusion();
   }
   return snapshot;
 }
@@ -165,7 +161,7 @@ void HeldTransfer::restart(const Signed<Announcement>& announcement, bool reopen
   if (notice_ && notice_->is_void_under(announcement.value)) notice_.reset();
   std::erase_if(neighbour_notices_, [&](const auto& notice) { return notice.value.is_void_under(announcement.value); });
   start_time_ = now;
-  is_absent_from_roster_ = false;
+  exclusion_ = Exclusion::kNone;
   if (reopens_replica) {
     if (replica_) recovery_.record_reopening(replica_->get_status());
     replica_.reset();
@@ -203,23 +199,40 @@ void HeldTransfer::poll_session(PollTimer& timer) {
   const bool needs_reopening = failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(reopen_time_)
                                        : may_catch_up && watchdog_.poll(*replica_, timer.now);
   if (needs_reopening) restart(announcement_, true, timer.now);
-  if (!session_ && !is_absent_from_roster_ && !is_session_blocked()) {
+  if (!session_ && !is_absent_from_roster() && !is_session_blocked()) {
     roster_fetcher_->poll(timer);
     if (recorded_topology_ || roster_fetcher_->get_topology()) start_session(timer.now);
   }
-  replica_->set_stopped(!session_ && (is_absent_from_roster_ || is_session_blocked()));
+  replica_->set_stopped(!session_ && (is_absent_from_roster() || is_session_blocked()));
   // An interrupted run that a later one has stopped is repaired and served, but must not spread to further members.
   const bool is_stopped = phase == TransferPhase::kActive && (is_superseded_ || is_removed());
   if (session_) session_->poll(timer, /*makes_offers=*/!is_stopped);
   servers_.remove_if([&](SelectionServer& server) { return !server.poll(timer); });
 }
 
+HeldTransfer::Exclusion HeldTransfer::find_exclusion(const Roster& roster, std::optional<MemberIndex> self) const {
+  if (!self) return Exclusion::kUnknownName;
+  const std::optional<PublicKey> public_key = roster.find_public_key(*self);
+  if (!public_key) return Exclusion::kNone;
+  if (!context_.environment.identity) return Exclusion::kNoIdentity;
+  return context_.environment.identity->get_public_key() == *public_key ? Exclusion::kNone : Exclusion::kOtherIdentity;
+}
+
+std::string HeldTransfer::describe_exclusion() const {
+  if (exclusion_ == Exclusion::kNoIdentity)
+    return "the roster has a public_key for this receiver's name; set --identity";
+  if (exclusion_ == Exclusion::kOtherIdentity)
+    return "the roster's public_key for this receiver's name is not that of --identity; correct --name, --identity or "
+           "the roster";
+  return "this receiver's name matches no member of the roster, or several; set --name";
+}
+
 void HeldTransfer::start_session(TimePoint now) {
   const std::shared_ptr<const Topology>& topology =
       recorded_topology_ ? recorded_topology_ : roster_fetcher_->get_topology();
   const std::optional<MemberIndex> self = context_.name.find_member(topology->roster);
-  is_absent_from_roster_ = !self;
-  if (!self) return write_warning(kAbsentFromRoster);
+  exclusion_ = find_exclusion(topology->roster, self);
+  if (is_absent_from_roster()) return write_warning(describe_exclusion());
   session_.emplace(
       context_.environment,
       MemberSession::Inputs{announcement_, topology, *self, *replica_, context_.verifier, notice_, vote_, roster_tag_},

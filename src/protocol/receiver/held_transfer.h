@@ -58,12 +58,21 @@ class HeldTransfer {
   const Replica& get_replica() const { return *replica_; }
   /// Null until the roster is known, and if it lacks this receiver.
   const TransferContext* get_context() const { return session_ ? &session_->get_context() : nullptr; }
-  bool is_absent_from_roster() const { return is_absent_from_roster_; }
+  /// Also true if lacks_host_key().
+  bool is_absent_from_roster() const { return exclusion_ != Exclusion::kNone; }
+  bool lacks_host_key() const {
+    return exclusion_ == Exclusion::kNoIdentity || exclusion_ == Exclusion::kOtherIdentity;
+  }
   bool is_attached(TimePoint now) const { return session_ && session_->is_attached(now); }
   bool is_idle(TimePoint now) const { return poll_limiter_.is_idle(now); }
   TransferSnapshot get_snapshot(TimePoint now) const;
 
  private:
+  /// Why the roster admits no session of this receiver.
+  enum class Exclusion : uint8_t { kNone, kUnknownName, kNoIdentity, kOtherIdentity };
+
+  Exclusion find_exclusion(const Roster& roster, std::optional<MemberIndex> self) const;
+  std::string describe_exclusion() const;
   void restart(const Signed<Announcement>& announcement, bool reopens_replica, TimePoint now);
   void poll_session(PollTimer& timer);
   void start_session(TimePoint now);
@@ -97,7 +106,7 @@ class HeldTransfer {
   std::shared_ptr<const Topology> recorded_topology_;  ///< These two are set by use_recorded_roster().
   uint64_t roster_tag_ = 0;
   std::list<SelectionServer> servers_;
-  bool is_absent_from_roster_ = false;
+  Exclusion exclusion_ = Exclusion::kNone;
   bool is_superseded_ = false;
   bool is_publication_blocked_;
   TimePoint start_time_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/head/aggregation.h"
+#include "protocol/identity/statements.h"
 #include "protocol/pull/pull_fetcher.h"
 #include "protocol/receiver/fetcher.h"
 #include "protocol/stream/archives.h"
@@ -13,11 +14,15 @@ namespace {
 
 /// Removes what other nodes still repeat of `member`'s own reports, which may stem from an earlier incarnation.
 void remove_member(Summary& summary, MemberIndex member) {
+  const auto has_own_mac = [&](const auto& entry) { return entry.mac && entry.members.contains_value(member); };
+  std::erase_if(summary.claims, has_own_mac);
+  std::erase_if(summary.votes, has_own_mac);
   for (Claim& claim : summary.claims) claim.members.erase(Range::from_value(member));
   std::erase_if(summary.claims, [](const Claim& claim) { return claim.members.empty(); });
   const auto is_about_member = [&](const auto& entry) { return entry.member == member; };
   std::erase_if(summary.registrations, is_about_member);
   std::erase_if(summary.faults, is_about_member);
+  std::erase_if(summary.receipts, is_about_member);
 }
 
 /// The offset from which `replica` can serve all of its durable bytes.
@@ -43,6 +48,9 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
     : context_{environment, inputs.announcement, inputs.self, inputs.topology, inputs.roster_tag},
       replica_(inputs.replica),
       notice_(inputs.notice),
+      sender_key_(inputs.topology->roster.find_public_key(inputs.self)
+                      ? find_signer(inputs.announcement, inputs.verifier)
+                      : std::nullopt),
       fetcher_(create_fetcher(now)),
       parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this),
                    std::bind_front(&PullFetcher::get_route, pull_fetcher_.get())),
@@ -53,6 +61,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
       contact_time_(now) {
   replica_.set_archive(is_archive(context_, context_.self));
+  if (sender_key_) authenticator_.emplace(context_, *sender_key_);
 }
 
 MemberSession::~MemberSession() = default;
@@ -76,6 +85,7 @@ void MemberSession::handle_message(const Message& message, const Address& source
     ++context_.environment.counters.invalid_messages;
     return;
   }
+  group_key_.handle_message(message);
   if (pull_fetcher_) pull_fetcher_->handle_message(message, now);
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     handle_heartbeat(*heartbeat, origin, now);
@@ -233,6 +243,12 @@ void MemberSession::handle_admission(const Admission& admission) {
   context_.sender.epoch = std::max(context_.sender.epoch, admission.epoch);
   if (claimant_.handle_admission(admission)) reporter_.set_urgent();
   parent_role_.collector.forward_admissions(admission.registrations);
+  parent_role_.collector.acknowledge_receipts(admission.receipt_members);
+  if (authenticator_ && admission.receipt_members.contains_value(context_.self)) authenticator_->withdraw_receipt();
+  if (admission.rejected_members.empty()) return;
+  // The first rejection concerns a sum of all children's MACs, so it shows no culprit.
+  if (!std::exchange(merges_macs_, false)) return parent_role_.collector.forward_rejections(admission.rejected_members);
+  reporter_.set_urgent();
 }
 
 void MemberSession::handle_skip(const Skip& skip) {
@@ -249,7 +265,8 @@ void MemberSession::poll_gateways(PollTimer& timer) {
   for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
     const MemberIndex parent = fetcher_.get_parent(stripe).value_or(context_.self);
     const bool is_site_root = parent == kSenderIndex || context_.get_site(parent) != context_.get_site(context_.self);
-    if (is_site_root && fetcher_.get_group().needs_gateway(stripe, timer.now) && !is_dormant(timer.now)) {
+    if (is_site_root && fetcher_.get_group().needs_gateway(stripe, timer.now) && !is_dormant(timer.now) &&
+        !group_key_.is_missing()) {
       gateways_.try_emplace(stripe, context_, parent_role_, stripe);
     } else {
       gateways_.erase(stripe);
@@ -278,6 +295,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
   report_uplink_->poll({.is_dormant = is_dormant(timer.now), .is_idle = is_idle, .group_loss = policed_loss}, timer);
   reporter_.update_rate(fetcher_.get_estimate().rate);
   const ParentBinding& binding = report_uplink_->get_binding();
+  group_key_.poll(binding.get_parent(), timer);
   if (pull_fetcher_ && binding.get_state() == ParentBinding::State::kBound)
     pull_fetcher_->set_packet_size(binding.get_packet_size(), binding.is_packet_size_final());
   const Duration interval = is_dormant(timer.now) ? kDormantInterval
@@ -298,7 +316,9 @@ void MemberSession::poll_reports(PollTimer& timer) {
   if (rate_floor_.is_at_risk() && push_fetcher_) push_fetcher_->retry_group(timer.now);
   if (rate_floor_.is_at_risk() && pull_fetcher_) pull_fetcher_->try_other_sources(timer.now);
   Summary summary = build_own_summary(timer.now);
+  if (authenticator_) authenticator_->authenticate_summary(summary, status.first_offset, timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
+  if (merges_macs_) merge_authenticated_entries(summary, compute_list_capacity(kMinPacketSize));
   reporter_.send(std::move(summary), binding, timer);
 }
 

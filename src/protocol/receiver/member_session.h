@@ -1,6 +1,8 @@
 #pragma once
 
 #include "protocol/head/parent_role.h"
+#include "protocol/identity/group_key_holder.h"
+#include "protocol/identity/summary_authenticator.h"
 #include "protocol/receiver/claimant.h"
 #include "protocol/receiver/rate_floor_monitor.h"
 #include "protocol/receiver/reporter.h"
@@ -79,6 +81,10 @@ class MemberSession {
   TransferContext context_;
   Replica& replica_;
   const std::optional<Notice>& notice_;
+  const std::optional<PublicKey> sender_key_;  ///< Set if this member has a host key.
+  GroupKeyHolder group_key_{context_, sender_key_};
+  std::optional<SummaryAuthenticator> authenticator_;
+  bool merges_macs_ = true;                ///< See Admission::rejected_members.
   std::unique_ptr<Fetcher> push_fetcher_;  ///< Exactly one of these two is set.
   std::unique_ptr<PullFetcher> pull_fetcher_;
   FetchEngine& fetcher_;

@@ -1,5 +1,6 @@
 #include "protocol/receiver/receiver_node.h"
 
+#include "protocol/identity/statements.h"
 #include "protocol/stream/extent_reply.h"
 
 namespace treecast {
@@ -188,15 +189,17 @@ void ReceiverNode::answer_leader_query(const LeaderQuery& query, const Address& 
   reply.lease_holder_id =
       leases_.handle_query(query, reply.announcement ? reply.announcement->value.notice_floor : 0, now);
   if (!query.needs_reply) return;
+  authenticate_reply(context_.environment, context_.verifier.with_name(query.name), query, reply);
   context_.environment.transport.send_message({.address = source_address, .channel = {.dscp = query.dscp}},
                                               {std::move(reply)});
 }
 
 void ReceiverNode::answer_vote_request(const VoteRequest& request, const Address& source_address) {
-  const auto send_reply = [&transport = context_.environment.transport, source_address,
-                           dscp = request.dscp](VoteReply reply) {
+  const auto send_reply = [this, source_address, request](VoteReply reply) {
     if (reply.fault) reply.fault->detail = abbreviate_detail(reply.fault->detail);
-    transport.send_message({.address = source_address, .channel = {.dscp = dscp}}, {std::move(reply)});
+    authenticate_reply(context_.environment, context_.verifier.with_name(request.name), request, reply);
+    context_.environment.transport.send_message({.address = source_address, .channel = {.dscp = request.dscp}},
+                                                {std::move(reply)});
   };
   if (!name_.may_match(request.recipient_name)) {
     const std::string detail = fmt::format("the address answers as \"{}\"", name_.get_text());
@@ -243,19 +246,22 @@ void ReceiverNode::answer_extent_query(const ExtentQuery& query, const Message& 
     transfer = find_stream();
   }
   if ((query.transfer || !transfer) && is_valid_label(query.stream_name)) {
-    return context_.store.load_extent_reply(query, [this, name = query.stream_name, source_address, now,
-                                                    transfer_id = message.transfer_id](ExtentReply reply) {
-      if (reply.has_failed) resume_recorded_stream(name, reply.announcement, now);
-      context_.environment.transport.send_message({.address = source_address},
-                                                  {std::move(reply), transfer_id, MemberIndex{kMaxMemberCount}});
-    });
+    return context_.store.load_extent_reply(
+        query, [this, query, source_address, now, transfer_id = message.transfer_id](ExtentReply reply) {
+          if (reply.has_failed) resume_recorded_stream(query.stream_name, reply.announcement, now);
+          authenticate_reply(context_.environment, context_.verifier.with_name(query.stream_name), query, reply);
+          context_.environment.transport.send_message({.address = source_address},
+                                                      {std::move(reply), transfer_id, MemberIndex{kMaxMemberCount}});
+        });
   }
   const TransferContext* context = transfer ? transfer->get_context() : nullptr;
+  ExtentReply reply =
+      transfer ? build_extent_reply(query, transfer->get_announcement(), transfer->get_replica(), context != nullptr)
+               : ExtentReply{query.token, LogExtent{}};
+  authenticate_reply(context_.environment, context_.verifier.with_name(query.stream_name), query, reply);
   context_.environment.transport.send_message(
       {.address = source_address},
-      {transfer ? build_extent_reply(query, transfer->get_announcement(), transfer->get_replica(), context != nullptr)
-                : ExtentReply{query.token, LogExtent{}},
-       message.transfer_id, context ? context->self : MemberIndex{kMaxMemberCount}});
+      {std::move(reply), message.transfer_id, context ? context->self : MemberIndex{kMaxMemberCount}});
 }
 
 void ReceiverNode::resume_recorded_stream(const std::string& name, const std::optional<Signed<Announcement>>& stored,

@@ -13,8 +13,6 @@ constexpr uint32_t kLargeRosterMemberCount = 10'000;
 constexpr Duration kLargeRosterReportInterval = 30ms;
 /// The start and the verdict wait for the last member, so one lost report would delay them by a period at each level.
 constexpr uint32_t kRepetitionCount = 2;
-/// Members whose offsets are this close, at the sender's rate, share a claim.
-constexpr Duration kClaimTolerance = 200ms;
 /// A member that can send but not receive must fall silent. Its reports would prevent its ejection, and their stale
 /// epoch would void the claims that they are merged with.
 constexpr Duration kMaxUnansweredReportTime = 1s;

@@ -8,14 +8,24 @@ constexpr Duration kMinOfferInterval = 2s;
 /// The names of a receiver share one rate of offers.
 constexpr Duration kSharedOfferInterval = 200ms;
 
+bool is_decided_since(const DesiredState& state, const ObjectReference& roster, uint64_t generation) {
+  return std::ranges::any_of(state.decisions, [&](const Signed<Decision>& decision) {
+    return decision.value.roster == roster && decision.value.generation >= generation;
+  });
+}
+
 }  // namespace
 
 void refuse_offer(const ReceiverContext& context, const Offer& offer, const std::optional<Signed<Announcement>>& held,
-                  const Address& source_address, bool is_revoked) {
+                  const Address& source_address, bool is_revoked, bool lacks_host_key) {
   const Announcement& offered = offer.announcement.value;
-  context.environment.transport.send_message(
-      {.address = source_address, .channel = offered.get_channel()},
-      {Refusal{offered.generation, held, context.name.get_text(), is_revoked}, offered.transfer.id, offer.recipient});
+  context.environment.transport.send_message({.address = source_address, .channel = offered.get_channel()},
+                                             {Refusal{.offered_generation = offered.generation,
+                                                      .held = held,
+                                                      .actual_name = context.name.get_text(),
+                                                      .is_revoked = is_revoked,
+                                                      .lacks_host_key = lacks_host_key},
+                                              offered.transfer.id, offer.recipient});
 }
 
 void TransferSlot::stop_transfers(const auto& predicate, TimePoint now) {
@@ -56,7 +66,7 @@ bool TransferSlot::accept_offer(const Offer& offer, MemberIndex origin, const Ad
   const bool is_running = transfer != nullptr && transfer->get_announcement().value.generation == offered.generation;
   if (is_running && (transfer->is_absent_from_roster() ||
                      (transfer->get_context() && transfer->get_context()->self != offer.recipient))) {
-    refuse_offer(context_, offer, std::nullopt, source_address);
+    refuse_offer(context_, offer, std::nullopt, source_address, /*is_revoked=*/false, transfer->lacks_host_key());
     return false;
   }
   if (latest_ && !main_ && offer.announcement.signature == latest_->signature &&
@@ -123,7 +133,10 @@ std::optional<TransferContext> TransferSlot::create_server_context(TransferId id
     if (entry.value.transfer.id != id || entry.value.generation != key.generation) continue;
     ObjectReference roster = key.roster_tag == 0 ? entry.value.roster : ObjectReference();
     for (const ObjectReference& recorded : state.list_voting_rosters()) {
-      if (recorded.get_tag() == key.roster_tag) roster = recorded;
+      // An earlier roster may list a host that was removed before this version.
+      const bool is_permitted =
+          !context_.environment.identity || is_decided_since(state, recorded, entry.value.generation);
+      if (recorded.get_tag() == key.roster_tag && is_permitted) roster = recorded;
     }
     for (const Signed<Announcement>& other : state.announcements) {
       if (other.value.roster.get_tag() == key.roster_tag && is_equivalent_transfer(other.value, entry.value))

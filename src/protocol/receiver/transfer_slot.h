@@ -112,6 +112,6 @@ class TransferSlot {
 
 /// Answers an offer that this receiver does not accept. See Refusal.
 void refuse_offer(const ReceiverContext& context, const Offer& offer, const std::optional<Signed<Announcement>>& held,
-                  const Address& source_address, bool is_revoked = false);
+                  const Address& source_address, bool is_revoked = false, bool lacks_host_key = false);
 
 }  // namespace treecast

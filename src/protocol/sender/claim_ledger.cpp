@@ -24,6 +24,7 @@ void ClaimLedger::apply_summary(const Summary& summary, std::span<const BranchMa
                        .members = claim.members};
     added.members.erase({members_.size(), std::numeric_limits<uint64_t>::max()});
     joined_members_.insert_all(added.members);
+    if (claim.first_offset > 0) raise_first_offsets(added.members, claim.first_offset);
     for (PendingClaim& earlier : pending_claims_) {
       if (earlier.durable_end <= added.durable_end && earlier.epoch <= added.epoch &&
           (added.is_publication || !earlier.is_publication))
@@ -61,6 +62,13 @@ void ClaimLedger::apply_registration(const Registration& registration, TimePoint
     ++record.restart_count;
     record.published_time.reset();
     events_.push_back({MemberEvent::Kind::kRestarted, registration.member});
+  }
+}
+
+void ClaimLedger::raise_first_offsets(const RangeSet& members, uint64_t first_offset) {
+  for (const Range range : members.get_ranges()) {
+    for (MemberRecord& record : std::span(members_).subspan(range.begin, range.size()))
+      record.first_offset = std::max(record.first_offset, first_offset);
   }
 }
 

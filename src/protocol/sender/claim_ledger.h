@@ -43,6 +43,7 @@ class ClaimLedger {
   };
 
   void apply_registration(const Registration& registration, TimePoint now);
+  void raise_first_offsets(const RangeSet& members, uint64_t first_offset);
   void apply_claim(const PendingClaim& claim);
 
   std::vector<MemberRecord>& members_;

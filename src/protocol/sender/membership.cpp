@@ -58,9 +58,11 @@ std::vector<Notice> Membership::record_roster_change(const Roster& whole_roster)
                               .address = previous.address,
                               .is_replacement = true});
     }
+    const bool is_rekeyed = member && topology.roster.find_public_key(*member) !=
+                                          previous_roster.find_public_key(*previous_roster.find_member(previous.name));
     if (!member) {
       append_removal(previous.name, previous.address, whole_roster.find_member(previous.name).has_value());
-    } else if (!context_.is_stream() && context_.get_address(*member) != previous.address &&
+    } else if (!context_.is_stream() && (context_.get_address(*member) != previous.address || is_rekeyed) &&
                members_[*member].is_ejected() && members_[*member].notice->reason != EjectionReason::kOperator) {
       readmit(*member);
     }

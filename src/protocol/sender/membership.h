@@ -19,9 +19,9 @@ class Membership {
   bool can_eject(const std::vector<Fault>& faults) const;
   void readmit(MemberIndex member);
   /// Journals the removal of each member that only the previous roster lists. Readmits those that return to the
-  /// roster, and a push's members that were absent at another address. Call once, after apply_durable_notices().
-  /// `whole_roster` includes the members that --only omits.
-  /// Returns a removal for the previous address of each member that has moved, which is not journalled.
+  /// roster, and a push's members that were absent at another address or under another host key. Call once, after
+  /// apply_durable_notices(). `whole_roster` includes the members that --only omits. Returns a removal for the previous
+  /// address of each member that has moved, which is not journalled.
   std::vector<Notice> record_roster_change(const Roster& whole_roster);
   /// Applies the decisions that have become durable, and returns them. The result is valid until the journal changes.
   std::span<const Notice> apply_durable_notices();

@@ -165,6 +165,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
     if (std::holds_alternative<ObjectQuery>(message.body))
       answer_object_query(context_, source_, message, source_address);
     if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
+    group_key_.handle_message(message);
     fork_detector_.handle_message(message, now);
     parent_role_.handle_message(message, source_address, now);
     is_rate_stale_ = true;
@@ -294,17 +295,21 @@ std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
 
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (!parent_role_.collector.handle_report(report, now)) return;
-  if (verdict_) return quorum_.record_votes(report.summary.votes, now);
-  const std::vector<BranchMatch> branches = fork_detector_.check_summary(report.summary, now);
-  quorum_.record_votes(report.summary.votes, now);
+  Summary summary = report.summary;
+  parent_role_.collector.forward_rejections(summary_verifier_.verify_summary(summary));
+  parent_role_.collector.acknowledge_receipts(
+      receipt_collector_.record_receipts(summary.receipts, source_.get_status().final_digest, now));
+  if (verdict_) return quorum_.record_votes(summary.votes, now);
+  const std::vector<BranchMatch> branches = fork_detector_.check_summary(summary, now);
+  quorum_.record_votes(summary.votes, now);
   const size_t first_event_index = events_.size();
   const size_t joined_count = ledger_.get_joined_count();
-  ledger_.apply_summary(report.summary, branches, source_.get_status().final_digest, now);
+  ledger_.apply_summary(summary, branches, source_.get_status().final_digest, now);
   if (ledger_.get_joined_count() > joined_count) join_time_ = now;
-  leadership_check_.record_claims(report.summary.claims);
+  leadership_check_.record_claims(summary.claims);
   ejection_policy_.record_feedback();
   context_.sender.epoch = ledger_.get_epoch();
-  parent_role_.collector.forward_admissions(report.summary.registrations);
+  parent_role_.collector.forward_admissions(summary.registrations);
   for (const MemberEvent& event : std::span(events_).subspan(first_event_index)) {
     // A restarted member may have lost the notice that it acknowledged.
     if (event.kind != MemberEvent::Kind::kPublished && members_[event.member].notice)
@@ -720,8 +725,11 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
                               request.revision < context_.get_announcement().get_revision();
                      });
   }
+  const bool has_receipts = get_announcement().phase != TransferPhase::kConcluded ||
+                            receipt_collector_.poll_completion(verdict_->time, timer);
   const bool is_verdict_stored = !poll_verdict_storage(timer);
   is_finished_ = !notice_sender_.poll_copy_acknowledgments(is_verdict_stored, timer) && is_verdict_stored &&
+                 has_receipts &&
                  ((is_phase_known && notice_sender_.are_notices_delivered(timer.now)) ||
                   (timer.is_due(verdict_->time + kMaxLingerTime) && !notice_sender_.has_unsent_notices()));
 }

@@ -1,6 +1,9 @@
 #pragma once
 
 #include "protocol/head/parent_role.h"
+#include "protocol/identity/group_key_holder.h"
+#include "protocol/identity/receipts.h"
+#include "protocol/identity/summary_verifier.h"
 #include "protocol/sender/absent_member_inviter.h"
 #include "protocol/sender/claim_ledger.h"
 #include "protocol/sender/ejection_excess.h"
@@ -136,6 +139,9 @@ class SenderSession final : public SenderOperation {
   const bool is_continued_stream_ = context_.is_stream() && source_.get_status().produced_end > 0;
   const bool has_handover_;
 
+  GroupKeyHolder group_key_{context_, signer_};
+  SummaryVerifier summary_verifier_{context_, source_};
+  ReceiptCollector receipt_collector_{context_, members_};
   ParentRole parent_role_;
   ClaimLedger ledger_;
   Membership membership_;

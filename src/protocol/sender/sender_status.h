@@ -16,6 +16,7 @@ struct MemberRecord {
   uint64_t first_offset = 0;  ///< The highest of its registrations, which can arrive in any order. A content offset.
   bool was_seen_before_reload = false;
   uint32_t restart_count = 0;
+  std::optional<Signature> receipt;  ///< Verified.
 
   bool was_seen() const { return last_seen_time || was_seen_before_reload; }
   bool is_ejected() const { return notice && notice->reason; }
@@ -30,7 +31,7 @@ struct MemberEvent {
 
 struct Verdict {
   /// True if at least one member remains and all that remain have published. Member records no longer change,
-  /// except for is_notice_acknowledged.
+  /// except for is_notice_acknowledged and receipt.
   bool is_delivered = false;
   std::string failure;  ///< If not delivered: the phase and the likely causes.
   TimePoint time;

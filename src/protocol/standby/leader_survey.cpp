@@ -1,5 +1,6 @@
 #include "protocol/standby/leader_survey.h"
 
+#include "protocol/identity/statements.h"
 #include "protocol/standby/lease_table.h"
 
 namespace treecast {
@@ -21,23 +22,34 @@ LeaderSurvey::LeaderSurvey(Environment& environment, const Roster& roster, Leade
       poller_(addresses_.size(), kUnlimitedRate, std::move(budget)) {
   query_.token = environment.generate_random();
   const size_t roster_size = roster.members.size();
-  for (size_t index = 0; index < addresses_.size(); ++index)
-    addresses_[index] = roster.members[(first_index + index * roster_size / addresses_.size()) % roster_size].address;
+  for (size_t index = 0; index < addresses_.size(); ++index) {
+    const auto member = static_cast<MemberIndex>((first_index + index * roster_size / addresses_.size()) % roster_size);
+    addresses_[index] = roster.members[member].address;
+    public_keys_.push_back(roster.find_public_key(member));
+  }
+}
+
+LeaderQuery LeaderSurvey::build_query(MemberIndex index) const {
+  LeaderQuery query = query_;
+  query.token += index;
+  query.sender_key_id = select_sender_key_id(environment_, public_keys_[index]);
+  return query;
 }
 
 void LeaderSurvey::handle_message(const Message& message, TimePoint now) {
   const auto* reply = std::get_if<LeaderReply>(&message.body);
   if (reply == nullptr || reply->token - query_.token >= addresses_.size()) return;
-  if (poller_.accept_reply(static_cast<MemberIndex>(reply->token - query_.token), 0, now)) replies_.push_back(*reply);
+  const auto index = static_cast<MemberIndex>(reply->token - query_.token);
+  if (is_reply_authentic(environment_, public_keys_[index], build_query(index), *reply) &&
+      poller_.accept_reply(index, 0, now))
+    replies_.push_back(*reply);
 }
 
 bool LeaderSurvey::poll(PollTimer& timer) {
   while (const std::optional<MemberIndex> index = poller_.take_due_member(timer)) {
-    LeaderQuery query = query_;
-    query.token += *index;
     if (addresses_[*index] != Address{}) {
       environment_.transport.send_message({.address = addresses_[*index], .channel = {.dscp = query_.dscp}},
-                                          {std::move(query)});
+                                          {build_query(*index)});
     }
     if (!query_.needs_reply) poller_.accept_reply(*index, 0, timer.now);
     if (*index + size_t{1} == addresses_.size()) deadline_ = std::min(deadline_, timer.now + kReplyTimeout);

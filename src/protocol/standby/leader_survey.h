@@ -20,8 +20,11 @@ class LeaderSurvey {
   const std::vector<LeaderReply>& get_replies() const { return replies_; }
 
  private:
+  LeaderQuery build_query(MemberIndex index) const;
+
   Environment& environment_;
-  LeaderQuery query_;  ///< The member at addresses_[i] gets the token query_.token + i.
+  LeaderQuery query_;                                  ///< The member at addresses_[i] gets the token query_.token + i.
+  std::vector<std::optional<PublicKey>> public_keys_;  ///< In the order of addresses_.
   std::vector<Address> addresses_;
   FleetPoller poller_;
   std::vector<LeaderReply> replies_;

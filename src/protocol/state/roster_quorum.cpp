@@ -41,6 +41,8 @@ RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
       is_forced_(inputs.is_forced),
       proposal_signature_(inputs.own_proposal) {
   record_.set_dscp(inputs.dscp);
+  if (!environment.identity || environment.identity->get_public_key() != signer_.get_public_key())
+    environment.identity = std::make_shared<Identity>(signer_);
 }
 
 void RosterQuorum::start_vote(const std::string& label, const Topology* reporting) {
@@ -250,9 +252,12 @@ std::optional<Roster> RosterQuorum::find_stream_roster() const {
   if (is_forced_ || references.empty() || references.back().size == 0) return topology_->roster;
   std::optional<Roster> roster = record_.find_roster(references.back());
   if (!roster) return std::nullopt;
-  for (Member& member : roster->members) {
-    if (const auto index = topology_->roster.find_member(member.name))
-      member.address = topology_->roster.members[*index].address;
+  roster->public_keys.resize(roster->members.size());
+  for (MemberIndex member = 0; member < roster->members.size(); ++member) {
+    const std::optional<MemberIndex> index = topology_->roster.find_member(roster->members[member].name);
+    if (!index) continue;
+    roster->members[member].address = topology_->roster.members[*index].address;
+    roster->public_keys[member] = topology_->roster.find_public_key(*index);
   }
   return roster;
 }

@@ -28,6 +28,8 @@ class VotePoller {
   const std::vector<Answer>& get_answers() const { return answers_; }
 
  private:
+  VoteRequest build_request(MemberIndex index) const;
+
   Environment& environment_;
   const VoterList& voters_;
   VoteRequest request_;  ///< Polled voter i gets the token request_.token + i.

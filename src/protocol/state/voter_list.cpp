@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 namespace treecast {
 namespace {
 
@@ -25,9 +27,14 @@ uint64_t VoterList::Electorate::count_voters(const RangeSet& subset) const {
 RangeSet VoterList::add_roster(const ObjectReference& reference, const Roster& roster, bool is_newest) {
   Electorate& electorate = rosters_[reference];
   RangeSet changed_voters;
-  for (const Member& member : roster.members) {
+  for (MemberIndex index = 0; index < roster.members.size(); ++index) {
+    const Member& member = roster.members[index];
     const auto [entry, is_new] = indexes_by_name_.try_emplace(member.name, voters_.size());
     if (is_new) voters_.push_back({member.name});
+    public_keys_.resize(voters_.size());
+    const std::optional<MemberKey> key = roster.find_public_key(index);
+    if ((is_new || is_newest) && std::exchange(public_keys_[entry->second], key) != key)
+      changed_voters.insert_value(entry->second);
     Address& address = voters_[entry->second].address;
     if (is_new || (is_newest && member.has_address() && member.address != address)) {
       address = member.address;

@@ -14,11 +14,12 @@ bool is_majority(const Roster& roster, const RangeSet& members);
 /// Numbers the members of several rosters. A name is one voter, whatever its addresses are.
 class VoterList {
  public:
-  /// The first roster's member indexes are also voter indexes. `is_newest` lets the addresses replace known ones.
-  /// Returns the voters that are new or have moved.
+  /// The first roster's member indexes are also voter indexes. `is_newest` lets the addresses and public keys replace
+  /// known ones. Returns the voters that are new or have changed.
   RangeSet add_roster(const ObjectReference& reference, const Roster& roster, bool is_newest);
 
   const std::vector<Member>& get_voters() const { return voters_; }
+  const std::optional<MemberKey>& get_public_key(MemberIndex voter) const { return public_keys_[voter]; }
   bool has_roster(const ObjectReference& roster) const { return rosters_.contains(roster); }
   /// These return false for an unknown roster.
   bool is_majority(const ObjectReference& roster, const RangeSet& voters) const;
@@ -35,6 +36,7 @@ class VoterList {
   };
 
   std::vector<Member> voters_;
+  std::vector<std::optional<MemberKey>> public_keys_;
   std::map<std::string, MemberIndex> indexes_by_name_;
   std::map<ObjectReference, Electorate> rosters_;
 };

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "protocol/identity/statements.h"
+
 namespace treecast {
 namespace {
 
@@ -29,8 +31,8 @@ StreamSurvey::StreamSurvey(Environment& environment, std::vector<PublicKey> trus
       poller_(respondents_.size(), kUnlimitedRate, std::move(budget)) {
   query_.token = environment.generate_random();
   for (size_t index = 0; index < respondents_.size(); ++index) {
-    const Member& member = roster.members[index * roster.members.size() / respondents_.size()];
-    respondents_[index] = {member.name, member.address};
+    const auto member = static_cast<MemberIndex>(index * roster.members.size() / respondents_.size());
+    respondents_[index] = {roster.members[member].name, roster.members[member].address, roster.find_public_key(member)};
   }
 }
 
@@ -38,6 +40,7 @@ void StreamSurvey::handle_message(const Message& message, TimePoint now) {
   const auto* reply = std::get_if<ExtentReply>(&message.body);
   if (reply == nullptr || reply->token - query_.token >= respondents_.size()) return;
   const auto index = static_cast<MemberIndex>(reply->token - query_.token);
+  if (!is_reply_authentic(environment_, respondents_[index].public_key, build_query(index), *reply)) return;
   const auto timing = poller_.accept_reply(index, poller_.get_sequence_number(index), now);
   if (!timing) return;
   const std::optional<Signed<Announcement>>& held = reply->announcement;
@@ -60,13 +63,18 @@ void StreamSurvey::handle_message(const Message& message, TimePoint now) {
   }
 }
 
+ExtentQuery StreamSurvey::build_query(MemberIndex index) const {
+  ExtentQuery query = query_;
+  query.token += index;
+  query.sender_key_id = select_sender_key_id(environment_, respondents_[index].public_key);
+  return query;
+}
+
 bool StreamSurvey::poll(PollTimer& timer) {
   while (const std::optional<MemberIndex> index = poller_.take_due_member(timer)) {
-    ExtentQuery query = query_;
-    query.token += *index;
     const TransferId transfer_id = query_.fence ? query_.fence->value.transfer.id : 0;
     environment_.transport.send_message({.address = respondents_[*index].address},
-                                        {std::move(query), transfer_id, kSenderIndex});
+                                        {build_query(*index), transfer_id, kSenderIndex});
   }
   has_ended_ = has_ended_ || poller_.is_finished();
   return has_ended_;

@@ -19,6 +19,7 @@ class StreamSurvey {
   struct Respondent {
     std::string name;
     Address address;
+    std::optional<PublicKey> public_key;
     std::optional<LogExtent> extent;
     std::optional<SpoolSummary> spool;
     std::optional<Announcement> announcement;  ///< Unverified.
@@ -47,6 +48,8 @@ class StreamSurvey {
   bool is_later_announcement(const Announcement& announcement) const;
 
  private:
+  ExtentQuery build_query(MemberIndex index) const;
+
   Environment& environment_;
   const std::vector<PublicKey> trusted_keys_;
   ExtentQuery query_;  ///< Respondent i gets the token query_.token + i.

@@ -6,9 +6,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "crypto/keys.h"
 #include "runtime/client/sender_query.h"
 #include "runtime/control/control_client.h"
+#include "runtime/input_file.h"
+#include "runtime/json_codec.h"
+#include "runtime/log.h"
 #include "runtime/naming.h"
+#include "runtime/report_signature.h"
+#include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "storage/source/sender_state.h"
 
@@ -127,6 +133,36 @@ void visit_reports(const Path& state_directory, const ReportFilter& filter,
     visit(report);
     load_next_report(later_paths);
   }
+}
+
+size_t verify_reports(const Path& state_directory, const ReportFilter& filter, const Path& key_file,
+                      const std::function<void(const SendReport&)>& visit) {
+  require_valid_date(filter.first_date);
+  require_valid_date(filter.last_date);
+  const Verifier verifier = create_verifier(parse_key_file(key_file, parse_keys_of_either_kind));
+  size_t failure_count = 0;
+  for (const SenderStateSummary& summary : list_states(state_directory)) {
+    if (!filter.name.empty() && summary.record.identity.name != filter.name) continue;
+    for (const Path& path : summary.report_paths) {
+      SendReport report;
+      std::optional<std::string> defect;
+      try {
+        const Bytes text = read_file(get_posix_file_system(), path).value_or(Bytes{});
+        report = parse_send_report(as_text(text));
+        if (!matches_filter(report, filter)) continue;
+        defect = find_report_defect(as_text(text), report, verifier);
+      } catch (const Error& error) {
+        defect = error.what();
+      }
+      if (defect) {
+        ++failure_count;
+        write_log(LogSeverity::kError, fmt::format("report {} is not authentic: {}", path.string(), *defect));
+      } else {
+        visit(report);
+      }
+    }
+  }
+  return failure_count;
 }
 
 }  // namespace treecast

@@ -26,6 +26,13 @@ void check_identity(const DoctorReply& reply, const DoctorRequirements& requirem
   check_version(reply.software_version, kWireVersion, requirements, diagnosis);
 }
 
+void check_host_key(const DoctorReply& reply, const std::optional<PublicKey>& expected_key,
+                    MemberDiagnosis& diagnosis) {
+  if (!expected_key || reply.public_key == expected_key) return;
+  diagnosis.findings.push_back({"wrong_host_key", reply.public_key ? "its --identity is not the roster's public_key"
+                                                                   : "runs without --identity"});
+}
+
 void check_network(const MemberObservation& observation, uint32_t packet_size, MemberDiagnosis& diagnosis) {
   const DoctorReply& reply = *observation.reply;
   const uint32_t path_mtu = observation.mtu_search.get_result();
@@ -99,10 +106,8 @@ void check_disk(const std::optional<DiskMeasurement>& disk, const DoctorRequirem
   }
 }
 
-}  // namespace
-
-MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const DoctorSession& session,
-                                const SilenceCauses& causes, const DoctorRequirements& requirements) {
+MemberDiagnosis diagnose_host(const Roster& roster, MemberIndex index, const DoctorSession& session,
+                              const SilenceCauses& causes, const DoctorRequirements& requirements) {
   const Member& member = roster.members[index];
   MemberDiagnosis diagnosis{member.name, member.address.to_string(), roster.site_names[member.site],
                             roster.rack_names[member.rack]};
@@ -118,11 +123,22 @@ MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const D
     return diagnosis;
   }
   check_identity(*observation.reply, requirements, diagnosis);
+  check_host_key(*observation.reply, roster.find_public_key(index), diagnosis);
   check_network(observation, requirements.packet_size, diagnosis);
   if (causes.members_without_tcp.contains(index))
     diagnosis.findings.push_back({"no_tcp", fmt::format("TCP port {} accepts no connection", member.address.port)});
   check_peers(roster, session, observation, diagnosis);
   check_disk(observation.reply->disk, requirements, diagnosis);
+  return diagnosis;
+}
+
+}  // namespace
+
+MemberDiagnosis diagnose_member(const Roster& roster, MemberIndex index, const DoctorSession& session,
+                                const SilenceCauses& causes, const DoctorRequirements& requirements) {
+  MemberDiagnosis diagnosis = diagnose_host(roster, index, session, causes, requirements);
+  if (!roster.public_keys.empty() && !roster.find_public_key(index))
+    diagnosis.findings.push_back({"no_host_key", "its row has no public_key"});
   return diagnosis;
 }
 
@@ -146,6 +162,12 @@ const std::string& get_remedy(const std::string& problem) {
        "port."},
       {"unresolved_host", "Correct the host name in the roster or its DNS record, or give the IP address."},
       {"wrong_name", "Correct the roster's row, or the receiver's --name, which defaults to the host name."},
+      {"no_host_key",
+       "Any receiver can act in these members' names, and removing a row shuts no host out. Run `treecast keygen "
+       "--member "
+       "NAME` on each, restart its receiver with --identity, and add the printed key to its row."},
+      {"wrong_host_key",
+       "Restart the receiver with the right --identity, or put the public key of its file into the row."},
       {"wrong_version", "Install the sender's version of treecast, and restart the receiver."},
       {"no_multicast",
        "These members receive by relay, or from their site's gateways. To use the sender's multicast, check --ttl, "

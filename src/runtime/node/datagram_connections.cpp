@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/tagged_codec.h"
+#include "protocol/connection/member_authentication.h"
 #include "protocol/connection/packet_sealer.h"
 #include "wire/capabilities.h"
 
@@ -17,8 +18,8 @@ constexpr uint64_t kMaxTurnSize = 2 * kMiB;
 
 class DatagramConnections::Path final : public PacketPath {
  public:
-  Path(DatagramConnections& owner, const Destination& peer, ConnectionEnd end, ConnectionId id)
-      : owner_(owner), peer_(peer), id_(id) {
+  Path(DatagramConnections& owner, const Destination& peer, const Service& service, ConnectionEnd end, ConnectionId id)
+      : owner_(owner), peer_(peer), service_(service), id_(id) {
     owner_.paths_[id_] = this;
     if (end == ConnectionEnd::kAcceptor) return;
     const ClusterKey& key = owner_.key_ring_.select_cluster_key(peer_.channel.id, peer_.address);
@@ -31,14 +32,18 @@ class DatagramConnections::Path final : public PacketPath {
 
   bool accept_hello(ByteView hello) override {
     if (initiator_) {
-      if (read_hello(*initiator_, hello)) sealer_.emplace(initiator_->derive_session_secrets());
+      if (read_hello(*initiator_, hello) && prove_member(*initiator_, service_))
+        sealer_.emplace(initiator_->derive_session_secrets());
       initiator_.reset();
       return sealer_.has_value();
     }
     for (const ClusterKey& key : owner_.key_ring_.get_cluster_keys()) {
       Handshake responder(HandshakeRole::kResponder, key, as_bytes(kPrologue));
-      if (!read_hello(responder, hello)) continue;
+      const std::optional<HandshakePayload> request = read_hello(responder, hello);
+      if (!request) continue;
       write_hello(responder);
+      if (!require_member(responder, service_, request->member)) return false;
+      peer_member_ = request->member;
       sealer_.emplace(responder.derive_session_secrets());
       return true;
     }
@@ -46,6 +51,7 @@ class DatagramConnections::Path final : public PacketPath {
   }
 
   CapabilitySet get_capabilities() const override { return capabilities_; }
+  std::optional<MemberIndex> get_peer_member() const override { return peer_member_; }
 
   void send_control(const ConnectionPackets& packet) override {
     owner_.control_datagram_.resize(packet.compute_datagram_size());
@@ -70,15 +76,16 @@ class DatagramConnections::Path final : public PacketPath {
   PacketSealer* get_sealer() { return sealer_ ? &*sealer_ : nullptr; }
 
  private:
-  bool read_hello(Handshake& handshake, ByteView hello) {
+  std::optional<HandshakePayload> read_hello(Handshake& handshake, ByteView hello) {
     const std::optional<Bytes> bytes = handshake.read_message(hello);
     const std::optional<HandshakePayload> payload = bytes ? decode_tagged<HandshakePayload>(*bytes) : std::nullopt;
     if (payload) capabilities_ = get_local_capabilities().intersect(payload->capabilities);
-    return payload.has_value();
+    return payload;
   }
 
   void write_hello(Handshake& handshake) {
-    hello_ = handshake.write_message(encode_tagged(HandshakePayload{get_local_capabilities()}));
+    hello_ = handshake.write_message(encode_tagged(
+        HandshakePayload{.capabilities = get_local_capabilities(), .member = initiator_ ? service_.member : 0}));
   }
 
   void seal_packets(const ConnectionPackets& packets, MutableByteView output) {
@@ -88,10 +95,12 @@ class DatagramConnections::Path final : public PacketPath {
 
   DatagramConnections& owner_;
   Destination peer_;
+  Service service_;
   ConnectionId id_;
   std::optional<Handshake> initiator_;
   Bytes hello_;
   CapabilitySet capabilities_;
+  std::optional<MemberIndex> peer_member_;
   std::optional<PacketSealer> sealer_;
 };
 
@@ -102,9 +111,9 @@ DatagramConnections::DatagramConnections(Endpoint& endpoint, Transport& transpor
       counters_(counters),
       connector_(transport, *this, generate_random<uint64_t>) {}
 
-std::unique_ptr<PacketPath> DatagramConnections::create_path(const Destination& peer, ConnectionEnd end,
-                                                             ConnectionId id) {
-  return std::make_unique<Path>(*this, peer, end, id);
+std::unique_ptr<PacketPath> DatagramConnections::create_path(const Destination& peer, const Service& service,
+                                                             ConnectionEnd end, ConnectionId id) {
+  return std::make_unique<Path>(*this, peer, service, end, id);
 }
 
 bool DatagramConnections::handle_datagram(MutableByteView datagram, TimePoint arrival_time, TimePoint now) {

@@ -24,7 +24,8 @@ class DatagramConnections final : private PacketNetwork {
  private:
   class Path;
 
-  std::unique_ptr<PacketPath> create_path(const Destination& peer, ConnectionEnd end, ConnectionId id) override;
+  std::unique_ptr<PacketPath> create_path(const Destination& peer, const Service& service, ConnectionEnd end,
+                                          ConnectionId id) override;
 
   Endpoint& endpoint_;
   const KeyRing& key_ring_;

@@ -14,13 +14,6 @@ std::vector<Field> extract_fields(const std::vector<ReceiverKey>& keys, Field Re
   return values;
 }
 
-Verifier create_verifier(const std::vector<ReceiverKey>& keys) {
-  std::vector<ScopedKey> scoped_keys;
-  scoped_keys.reserve(keys.size());
-  for (const ReceiverKey& key : keys) scoped_keys.push_back({key.public_key, key.scope});
-  return Verifier::create_scoped(std::move(scoped_keys));
-}
-
 }  // namespace
 
 KeyRing::KeyRing(const std::vector<ReceiverKey>& keys)
@@ -40,12 +33,44 @@ void KeyRing::replace_keys(const std::vector<ReceiverKey>& keys) {
   }
   verifier_.replace_scoped_keys(next.verifier_.list_keys());
   next.verifier_ = verifier_;
+  next.group_ciphers_ = std::move(group_ciphers_);
   *this = std::move(next);
 }
 
-OpenResult KeyRing::record_result(const OpenResult& result) {
-  if (result.status == OpenStatus::kOk) latest_key_index_ = result.key_index;
+OpenResult KeyRing::open_with_any_key(const auto& open) {
+  const OpenResult result = open(opener_);
+  if (result.status == OpenStatus::kOk) {
+    latest_key_index_ = result.key_index;
+    return result;
+  }
+  for (GroupCipher& cipher : group_ciphers_) {
+    if (const OpenResult opened = open(cipher.opener); opened.status == OpenStatus::kOk)
+      return {OpenStatus::kOk, select_key_index(cipher.transfer_id, {}), opened.plaintext};
+  }
   return result;
+}
+
+OpenResult KeyRing::open_datagram(MutableByteView datagram) {
+  return open_with_any_key([&](DatagramOpener& opener) { return opener.open(datagram); });
+}
+
+OpenResult KeyRing::open_short_datagram(ByteView datagram, MutableByteView prefix, MutableByteView rest) {
+  return open_with_any_key([&](DatagramOpener& opener) { return opener.open_short(datagram, prefix, rest); });
+}
+
+void KeyRing::add_group_key(TransferId transfer_id, const ClusterKey& key) {
+  group_ciphers_.insert(group_ciphers_.begin(), GroupCipher{transfer_id, key});
+}
+
+void KeyRing::remove_group_key(const ClusterKey& key) {
+  const auto cipher = std::ranges::find(group_ciphers_, key, &GroupCipher::key);
+  if (cipher != group_ciphers_.end()) group_ciphers_.erase(cipher);
+}
+
+void KeyRing::seal_group_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form) {
+  const auto cipher = std::ranges::find(group_ciphers_, transfer_id, &GroupCipher::transfer_id);
+  if (cipher == group_ciphers_.end()) return seal_datagram(transfer_id, datagram, form, {});
+  cipher->sealer.seal(datagram, form);
 }
 
 void KeyRing::assign_key(const Signed<Announcement>& announcement) {

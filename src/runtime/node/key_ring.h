@@ -19,16 +19,19 @@ class KeyRing {
   void replace_keys(const std::vector<ReceiverKey>& keys);
 
   /// Decrypts in place.
-  [[nodiscard]] OpenResult open_datagram(MutableByteView datagram) { return record_result(opener_.open(datagram)); }
+  [[nodiscard]] OpenResult open_datagram(MutableByteView datagram);
   /// See DatagramOpener::open_short().
-  [[nodiscard]] OpenResult open_short_datagram(ByteView datagram, MutableByteView prefix, MutableByteView rest) {
-    return record_result(opener_.open_short(datagram, prefix, rest));
-  }
+  [[nodiscard]] OpenResult open_short_datagram(ByteView datagram, MutableByteView prefix, MutableByteView rest);
   /// Call it for each opened control datagram.
   void record_peer_key(const Address& peer, size_t key_index, TimePoint now);
   /// Encrypts in place. A transfer without an assigned key uses the key that `peer` has just used, or else that of the
   /// latest opened datagram.
   void seal_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form, const Address& peer);
+  /// The same for a datagram to the group, under the transfer's latest group key if it has one.
+  void seal_group_datagram(TransferId transfer_id, MutableByteView datagram, HeaderForm form);
+  /// See Transport.
+  void add_group_key(TransferId transfer_id, const ClusterKey& key);
+  void remove_group_key(const ClusterKey& key);
   void seal_inventory_datagram(size_t key_index, MutableByteView datagram) {
     sealers_.at(key_index).seal(datagram, HeaderForm::kInventory);
   }
@@ -53,7 +56,15 @@ class KeyRing {
     TimePoint expiry_time;
   };
 
-  OpenResult record_result(const OpenResult& result);
+  struct GroupCipher {
+    TransferId transfer_id = 0;
+    ClusterKey key{};
+    DatagramSealer sealer{key, kMaxSessionByteCount, KeyRole::kGroup};
+    DatagramOpener opener{{key}, kDefaultSessionCacheCapacity, KeyRole::kGroup};
+  };
+
+  /// Calls `open` with each opener until one succeeds.
+  OpenResult open_with_any_key(const auto& open);
   size_t select_peer_key(const Address& peer) const;
   size_t select_key_index(TransferId transfer_id, const Address& peer) const;
 
@@ -62,7 +73,8 @@ class KeyRing {
   Verifier verifier_;
   DatagramOpener opener_;
   std::vector<DatagramSealer> sealers_;
-  std::vector<Assignment> assignments_;  ///< One for each kind and name.
+  std::vector<Assignment> assignments_;     ///< One for each kind and name.
+  std::vector<GroupCipher> group_ciphers_;  ///< The latest first.
   size_t latest_key_index_ = 0;
   std::map<Address, PeerKey> peer_keys_;  ///< Empty while there is only one key.
   TimePoint pruning_time_ = kInfinitePast;

@@ -28,13 +28,15 @@ void write_protocol_log(LogLevel level, const std::string& text) {
 
 }  // namespace
 
-NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink)
+NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink,
+                         std::shared_ptr<const Identity> identity)
     : key_ring_(keys),
       dispatcher_(key_ring_, counters_, environment_, sink),
       endpoint_(loop_, options, create_fanout_client, std::bind_front(&NodeRuntime::handle_datagram, this),
                 std::bind_front(&NodeRuntime::handle_send_error, this, std::ref(sink))),
       transport_(endpoint_, options, key_ring_, counters_),
       environment_{transport_, generate_random<uint64_t>, write_protocol_log} {
+  environment_.identity = std::move(identity);
   if (const std::optional<std::string> warning = get_socket_buffer_warning())
     write_log(LogSeverity::kWarning, *warning);
   if (const CapabilitySet disabled{kSupportedCapabilities.bits & ~get_local_capabilities().bits}; disabled.bits != 0)

@@ -18,7 +18,8 @@ class TcpConnections;
 class NodeRuntime {
  public:
   /// Binds the socket. `sink` is called only inside run_until(). Throws UsageError or Error.
-  NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink);
+  NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink,
+              std::shared_ptr<const Identity> identity = nullptr);
   /// Tells the peers of the connections that were destroyed.
   ~NodeRuntime();
 

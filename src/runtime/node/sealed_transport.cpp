@@ -18,10 +18,17 @@ void SealedTransport::send_message(const Destination& destination, const Message
   bundler_.add_message(destination, uses_peer_key ? 0 : message.transfer_id, message_);
 }
 
+void SealedTransport::seal_datagram(const Destination& destination, TransferId transfer_id, MutableByteView datagram,
+                                    HeaderForm form) {
+  if (destination.scope != Destination::Scope::kUnicast)
+    return key_ring_.seal_group_datagram(transfer_id, datagram, form);
+  key_ring_.seal_datagram(transfer_id, datagram, form, destination.address);
+}
+
 void SealedTransport::send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext) {
   datagram_.resize(plaintext.size() + kDatagramOverhead);
   std::copy_n(plaintext.data(), plaintext.size(), &datagram_[kDatagramHeaderSize]);
-  key_ring_.seal_datagram(transfer_id, datagram_, HeaderForm::kLong, destination.address);
+  seal_datagram(destination, transfer_id, datagram_, HeaderForm::kLong);
   endpoint_.send_message(destination, datagram_);
   ++counters_.packets_sent;
 }
@@ -62,7 +69,7 @@ void SealedTransport::write_data_packets(const Destination& destination, DataHea
     const size_t payload_size = datagram.size() - kDataPacketOverhead;
     std::memmove(&datagram[kShortDatagramHeaderSize + kDataHeaderSize], payloads.data(), payload_size);
     encode_data_header(header, datagram.subspan<kShortDatagramHeaderSize, kDataHeaderSize>());
-    key_ring_.seal_datagram(destination.channel.id, datagram, HeaderForm::kShort, destination.address);
+    seal_datagram(destination, destination.channel.id, datagram, HeaderForm::kShort);
     payloads = payloads.subspan(payload_size);
     header.offset += payload_size;
     ++header.timestamp;

@@ -20,6 +20,10 @@ class SealedTransport final : public Transport {
                  LogReader& log) override;
   void join_group(const Channel& channel) override;
   void leave_group(const Channel& channel) override { endpoint_.leave_group(channel); }
+  void add_group_key(TransferId transfer_id, const ClusterKey& key) override {
+    key_ring_.add_group_key(transfer_id, key);
+  }
+  void remove_group_key(const ClusterKey& key) override { key_ring_.remove_group_key(key); }
   void set_group_paused(const Channel& channel, bool is_paused) override {
     endpoint_.get_group_sockets().set_paused(channel.id, is_paused);
   }
@@ -30,6 +34,7 @@ class SealedTransport final : public Transport {
   void flush_messages() { bundler_.flush_all(); }
 
  private:
+  void seal_datagram(const Destination& destination, TransferId transfer_id, MutableByteView datagram, HeaderForm form);
   void send_plaintext(const Destination& destination, TransferId transfer_id, ByteView plaintext);
   /// Fills `batch` with sealed packets, of which `header` describes the first, and advances `header` past the last.
   void write_data_packets(const Destination& destination, DataHeader& header, LogReader& log, MutableByteView batch,

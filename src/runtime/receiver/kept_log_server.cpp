@@ -35,7 +35,8 @@ void KeptLogServer::handle_message(const Message& message, const Address& source
   }
   const auto* query = std::get_if<ObjectQuery>(&message.body);
   if (query == nullptr || query->object.kind != ObjectKind::kFrameFile) return;
-  const std::optional<ObjectResponder> accepted = ObjectResponder::accept_query(environment_, message, source_address);
+  const std::optional<ObjectResponder> accepted = ObjectResponder::accept_sender_query(
+      environment_, verifier_.with_name(query->object.name), message, source_address);
   if (!accepted) return;
   ++pending_request_count_;
   jobs_.submit(

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "crypto/host_key_file.h"
 #include "protocol/doctor/doctor_responder.h"
 #include "protocol/inventory/inventory_responder.h"
 #include "protocol/receiver/receiver_node.h"
@@ -64,6 +65,13 @@ ReceiverOptions normalize_options(ReceiverOptions options) {
   if (options.listen_address.empty()) options.listen_address = ReceiverOptions{}.listen_address;
   options.data_directory = std::filesystem::absolute(options.data_directory);
   return options;
+}
+
+std::shared_ptr<const Identity> load_identity(const Path& path) {
+  if (path.empty()) return nullptr;
+  const SigningSeed seed = parse_input_file("--identity", path, parse_host_key);
+  warn_if_world_readable(path);
+  return std::make_shared<Identity>(Signer(seed));
 }
 
 EndpointOptions resolve_endpoint_options(const ReceiverOptions& options) {
@@ -148,8 +156,9 @@ class Receiver::Implementation final : private PacketSink {
       : is_named_after_host_(options.name.empty()),
         options_(normalize_options(std::move(options))),
         keys_(parse_key_file(options_.key_file, parse_receiver_keys)),
+        identity_(load_identity(options_.identity_file)),
         status_file_(get_posix_file_system(), options_.data_directory),
-        runtime_(resolve_endpoint_options(options_), keys_, *this),
+        runtime_(resolve_endpoint_options(options_), keys_, *this, identity_),
         executors_(runtime_.get_workers().get_executors()),
         disk_store_(get_posix_file_system(), executors_, runtime_.get_key_ring().get_verifier(),
                     {.data_directory = options_.data_directory,
@@ -342,6 +351,7 @@ class Receiver::Implementation final : private PacketSink {
   const bool is_named_after_host_;
   const ReceiverOptions options_;
   const std::vector<ReceiverKey> keys_;
+  const std::shared_ptr<const Identity> identity_;
   StopEvent stop_event_;
   ReloadEvent reload_event_;
   StatusFile status_file_;
@@ -356,7 +366,8 @@ class Receiver::Implementation final : private PacketSink {
   InventoryResponder inventory_responder_{{get_software_version(), runtime_.get_environment().generate_random,
                                            std::bind_front(&Implementation::collect_inventory, this)}};
   InventoryCollector inventory_collector_{runtime_.get_loop(), options_.data_directory, is_named_after_host_};
-  KeptLogServer kept_log_server_{runtime_.get_environment(), executors_.read, options_.data_directory};
+  KeptLogServer kept_log_server_{runtime_.get_environment(), runtime_.get_key_ring().get_verifier(), executors_.read,
+                                 options_.data_directory};
   PeriodicAudit audit_{runtime_.get_loop(), options_, load_audit_status(options_.data_directory),
                        std::bind_front(&Implementation::handle_damage_report, this)};
   ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.

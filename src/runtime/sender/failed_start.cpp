@@ -4,6 +4,7 @@
 #include "runtime/log.h"
 #include "runtime/naming.h"
 #include "runtime/node/counter_table.h"
+#include "runtime/report_signature.h"
 #include "runtime/sender/scope_check.h"
 #include "runtime/sender/send_archive.h"
 #include "runtime/system_errors.h"
@@ -83,7 +84,7 @@ void record_failed_start(const SendConfiguration& configuration, const RunDescri
   } catch (const Error& error) {
     write_log(LogSeverity::kDebug, error.what());  // Usually `failure` itself, such as another sender's lock.
   }
-  write_report_file(configuration.report_file, format_json(report) + "\n");
+  write_report_file(configuration.report_file, sign_report(report, Signer(configuration.key.signing_seed)) + "\n");
 }
 
 }  // namespace treecast

@@ -69,8 +69,9 @@ std::optional<std::string> RosterReloader::finish_reload(const Applier& apply) c
   } catch (const Error& error) {
     return refuse_reload("error", error.what());
   }
-  const std::string summary = fmt::format("{} members: {} added, {} removed, {} moved", next.roster.members.size(),
-                                          change.added_count, change.removed_count, change.moved_count);
+  std::string summary = fmt::format("{} members: {} added, {} removed, {} moved", next.roster.members.size(),
+                                    change.added_count, change.removed_count, change.moved_count);
+  if (change.rekeyed_count > 0) summary += fmt::format(", {} with another public_key", change.rekeyed_count);
   write_log(LogSeverity::kInfo, "reloaded the roster with " + summary);
   return format_reply("summary", reload_->warning ? summary + "; " + *reload_->warning : summary);
 }

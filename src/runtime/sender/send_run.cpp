@@ -12,6 +12,7 @@
 #include "runtime/node/counter_table.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/network_options.h"
+#include "runtime/report_signature.h"
 #include "runtime/sender/failed_start.h"
 #include "runtime/sender/retirement_renewal.h"
 #include "runtime/sender/scope_check.h"
@@ -119,6 +120,7 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
   announcement_.requires_label_vote = kind == TransferKind::kDataset;
   announcement_.scope = options.selectors.empty() ? TransferScope::kFleet : TransferScope::kPartial;
   announcement_.sender_address.port = runtime_.get_local_address().port;
+  runtime_.get_environment().identity->derive_mac_keys(configuration_.whole_topology->roster.public_keys);
   start_session(generation_floor_);
 }
 
@@ -194,7 +196,7 @@ void SendRun::report_blocked_scan(const SenderOptions& options, const std::strin
                          .members = std::vector<MemberRecord>(configuration_.topology->roster.members.size()),
                          .counters = collect_counters({}, {}, {})});
   report.not_selected = list_unselected_members(configuration_);
-  write_report_file(configuration_.report_file, format_json(report) + "\n");
+  write_report_file(configuration_.report_file, sign_report(report, signer_) + "\n");
   options.on_blocked_input(report);
 }
 
@@ -257,7 +259,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
     operation_.reset();
     input_.reset();
   }
-  const std::string report_text = format_json(report) + "\n";
+  const std::string report_text = sign_report(report, signer_) + "\n";
   archive_.end_run(report, verdict, report_text, final_status, is_repeated_on_failure_);
   if (is_last_run) write_report_file(configuration_.report_file, report_text);
   control_server_.reset();

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "base/hex.h"
 #include "runtime/naming.h"
 #include "topology/member_selector.h"
 
@@ -216,6 +217,10 @@ SendReport build_send_report(const SendSnapshot& snapshot) {
     } else if (record.published_time) {
       report.delivered.push_back(name);
       report.completion_s[name] = to_seconds(*record.published_time - snapshot.start_time);
+      if (const auto key = roster.find_public_key(index);
+          key && snapshot.checksum && snapshot.transfer.kind == TransferKind::kDataset)
+        report.receipts.push_back(
+            {name, format_hex(*key), record.receipt ? std::optional(format_hex(*record.receipt)) : std::nullopt});
     } else {
       report.unconfirmed.push_back(name);
     }
@@ -227,6 +232,7 @@ SendReport build_send_report(const SendSnapshot& snapshot) {
   }
   std::ranges::sort(report.delivered);
   std::ranges::sort(report.unconfirmed);
+  std::ranges::sort(report.receipts, {}, &ReportedReceipt::name);
   std::ranges::sort(report.joined_late, {}, &ReportedLateJoin::name);
   std::ranges::sort(report.ejected, {}, &ReportedEjection::name);
   return report;

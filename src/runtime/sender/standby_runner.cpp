@@ -12,6 +12,7 @@
 #include "runtime/node/counter_table.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/node_runtime.h"
+#include "runtime/report_signature.h"
 #include "runtime/sender/scope_check.h"
 #include "runtime/system_errors.h"
 #include "storage/fs/posix_file_system.h"
@@ -25,7 +26,8 @@ class MonitorNode final : private PacketSink {
  public:
   MonitorNode(const SendConfiguration& configuration, StandbyCommand& command)
       : signer_(configuration.key.signing_seed),
-        runtime_(configuration.endpoint, {derive_receiver_key(configuration.key)}, *this),
+        runtime_(configuration.endpoint, {derive_receiver_key(configuration.key)}, *this,
+                 std::make_shared<Identity>(Signer(configuration.key.signing_seed))),
         monitor_(runtime_.get_environment(), command,
                  {{{{command.get_inputs().kind, command.get_inputs().name}},
                    configuration.whole_topology,
@@ -217,7 +219,7 @@ SendReport StandbyRunner::finish_without_run(const std::optional<StandbyDecision
     report.error = decision->failure;
     report.is_failure_permanent = decision->action == StandbyAction::kYield;
   }
-  write_report_file(configuration_.report_file, format_json(report) + "\n");
+  write_report_file(configuration_.report_file, sign_report(report, Signer(configuration_.key.signing_seed)) + "\n");
   return report;
 }
 

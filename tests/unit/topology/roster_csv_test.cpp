@@ -126,6 +126,19 @@ TEST(RosterCsv, ReportsABadHeaderOrEncoding) {
   EXPECT_USAGE_ERROR(parse_without_resolver(std::string("\xff\xfen\0a\0", 6)), "UTF-16");
 }
 
+TEST(RosterCsv, ReadsPublicKeysInAnyCaseAndEncodesAnEmptyColumnAsNone) {
+  const std::string key(64, 'A');
+  for (const std::string title : {"public_key", "Public Key", "PUBLIC-KEY"}) {
+    const Bytes encoded =
+        encode_roster(parse_roster_csv("name,address," + title + "\r\na,10.0.0.1,\r\nb,10.0.0.2, " + key + " \r\n"));
+    const Roster roster = decode_roster(encoded).value();
+    EXPECT_EQ(roster.list_keyed_members(), (RangeSet{{1, 2}}));
+    EXPECT_EQ(roster.find_public_key(1).value().at(31), 0xaa);
+  }
+  EXPECT_EQ(encode_roster(parse_roster_csv("name,address,public_key\na,10.0.0.1,\n")),
+            encode_roster(parse_roster_csv("name,address\na,10.0.0.1\n")));
+}
+
 TEST(RosterCsv, ResolvesEachHostNameOnceAndConcurrently) {
   std::promise<void> second_lookup_started;
   std::atomic<int> lookup_count = 0;
