@@ -1,4 +1,4 @@
-"""Measures the packets of an idle stream, and the live readers' latency while members catch up from an archive."""
+"""Measures an idle stream's packets, and its readers' latency at 1% loss and while members catch up from an archive."""
 
 import argparse
 import time
@@ -12,6 +12,7 @@ from tools.testbed.streams import StreamProducer, StreamReader, StreamSpec, meas
 MB = 10**6
 SETTLING_TIME_S = 60  # The receive windows shrink meanwhile, which cancels requests.
 SAMPLE_TIME_S = 12
+START_UP_TIME_S = 3
 
 
 def count_sent_packets(receiver: Receiver) -> int:
@@ -19,6 +20,10 @@ def count_sent_packets(receiver: Receiver) -> int:
     with open(f"/proc/{receiver.process.pid}/net/dev") as file:
         rows = [line.split() for line in file.readlines()[2:]]
     return sum(int(row[10]) for row in rows if row[0] != "lo:")
+
+
+def print_latencies(name: str, latencies: dict[str, float]) -> None:
+    print(name, ", ".join(f"{key} {value:.3f}" for key, value in latencies.items()))
 
 
 def run_idle_benchmark(data_path: DataPath) -> None:
@@ -34,6 +39,20 @@ def run_idle_benchmark(data_path: DataPath) -> None:
     rates = sorted(count / SAMPLE_TIME_S for count in counts)
     print(f"sent packets/s: mean {sum(rates) / len(rates):.1f}, median {rates[len(rates) // 2]:.1f}, "
           f"max {rates[-1]:.1f}")
+
+
+def run_latency_benchmark(data_path: DataPath) -> None:
+    stream = StreamSpec("updates", seed=1, total_bytes=400 * MB, bits_per_s=200e6)
+    spec = ClusterSpec(8, data_path, loss=0.01, tmpfs_bytes=4000 * MB)
+    with Cluster(spec) as cluster:
+        cluster.start_receivers()
+        readers = [StreamReader(cluster, receiver, stream) for receiver in cluster.receivers]
+        producer = StreamProducer(cluster, stream)
+        for reader in readers:
+            reader.wait_for_end()
+        steady_time = producer.read_timeline()[0].time + START_UP_TIME_S
+        print_latencies("start-up", measure_latencies(producer, readers, end_time=steady_time))
+        print_latencies("steady", measure_latencies(producer, readers, start_time=steady_time))
 
 
 def run_archive_benchmark(data_path: DataPath) -> None:
@@ -63,12 +82,11 @@ def run_archive_benchmark(data_path: DataPath) -> None:
             reader.wait_for_end()
         print(f"three members made up {return_offset / MB:.0f} MB in {duration_s:.1f} s")
         for name, start_time in ("before", return_time - duration_s), ("meanwhile", return_time):
-            latencies = measure_latencies(producer, live_readers, start_time, start_time + duration_s)
-            print(name, ", ".join(f"{key} {value:.3f}" for key, value in latencies.items()))
+            print_latencies(name, measure_latencies(producer, live_readers, start_time, start_time + duration_s))
 
 
 def main() -> None:
-    benchmarks = {"idle": run_idle_benchmark, "archive": run_archive_benchmark}
+    benchmarks = {"idle": run_idle_benchmark, "latency": run_latency_benchmark, "archive": run_archive_benchmark}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("benchmark", choices=benchmarks)
     data_paths = [data_path for data_path in DataPath if data_path.uses_namespaces()]
