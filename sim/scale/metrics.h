@@ -39,10 +39,8 @@ class Metrics {
   };
 
   struct SiteInput {
-    uint64_t offered_size = 0;           ///< At the previous sample.
-    std::vector<double> rates_mbit;      ///< One per sample.
-    uint64_t sender_message_count_ = 0;  ///< Omits the packets of connections, which come from a few direct children.
-    std::vector<double> sender_message_rates_;
+    uint64_t offered_size = 0;       ///< At the previous sample.
+    std::vector<double> rates_mbit;  ///< One per sample.
   };
 
   void sample_floods();

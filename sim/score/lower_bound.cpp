@@ -138,7 +138,9 @@ void FluidModel::add_stages(Domain& domain, size_t parent_index, std::string nam
 }
 
 Capacity FluidModel::compute_link_capacity(const Link& link) const {
-  return {to_byte_rate(link.get_fair_share()) * compute_link_efficiency(link, announcement_), "link"};
+  return {to_byte_rate(link.get_fair_share()) *
+              compute_link_efficiency(link, announcement_, cluster_.get_options().data_path),
+          "link"};
 }
 
 Capacity FluidModel::compute_capacity(const Stage& stage) const {
@@ -308,10 +310,11 @@ LowerBound compute_lower_bound(const Scenario& scenario, const RangeSet& members
   return model.build_bound();
 }
 
-double compute_link_efficiency(const Link& link, const Announcement& announcement) {
+double compute_link_efficiency(const Link& link, const Announcement& announcement, DataPath data_path) {
+  const uint32_t overhead = data_path == DataPath::kRelay ? kConnectionWireOverhead : kDataWireOverhead;
   const LinkParameters& parameters = link.model.get_parameters();
   const double wire_size = std::min(parameters.mtu, announcement.max_packet_size + kEthernetHeaderSize);
-  return std::max(1 - kDataWireOverhead / wire_size, 0.0) * (1 - parameters.loss);
+  return std::max(1 - overhead / wire_size, 0.0) * (1 - parameters.loss);
 }
 
 }  // namespace treecast::sim

@@ -4,6 +4,9 @@
 
 namespace treecast::sim {
 
+/// Like kDataWireOverhead, for a packet of a connection.
+constexpr uint32_t kConnectionWireOverhead = kEthernetHeaderSize + kIpAndUdpHeaderSize + kPacketOverhead;
+
 struct LowerBound {
   double completion_seconds = 0;  ///< Until the members hold the log durably, or may be ejected.
   double verdict_seconds = 0;     ///< Until the sender can know that.
@@ -16,6 +19,6 @@ struct LowerBound {
 LowerBound compute_lower_bound(const Scenario& scenario, const RangeSet& members);
 
 /// Log bytes that arrive for each wire byte offered to `link`, in the largest packets that it and the transfer allow.
-double compute_link_efficiency(const Link& link, const Announcement& announcement);
+double compute_link_efficiency(const Link& link, const Announcement& announcement, DataPath data_path);
 
 }  // namespace treecast::sim

@@ -38,7 +38,8 @@ void score_links(VirtualTransfer& transfer, Score& score) {
   const auto compute_ratio = [&](const Link& link) {
     if (link.counters.offered_bytes < transfer.log.end) return Score::kAbsent;  // It did not count the whole log.
     return static_cast<double>(link.counters.offered_bytes) *
-           compute_link_efficiency(link, transfer.options.sender.announcement) / static_cast<double>(transfer.log.end);
+           compute_link_efficiency(link, transfer.options.sender.announcement, transfer.options.cluster.data_path) /
+           static_cast<double>(transfer.log.end);
   };
   Network& network = transfer.cluster.get_network();
   for (const Level level : {Level::kSite, Level::kRack, Level::kHost}) {

@@ -100,6 +100,7 @@ void Lane::review_stall(Candidate& supplier, TimePoint now) {
   const Duration stall_time =
       std::min(stall_.get_duration(now), now - supplier.request_time) - 4 * supplier.peer.get_round_trip_time();
   if (supplier.holds(needed_offset_, now)) {
+    supplier.penalty_end = std::max(supplier.penalty_end, supplier.peer.get_slow_end());
     if (std::min(stall_time, now - supplier.peer.get_data_time()) < kDeliveryTimeout) return;
     supplier.peer.close_connection();
   } else if (stall_time < kStarvationTimeout + (supplier.route->is_stalled ? 2 * kDeliveryTimeout : 0s) ||
@@ -131,8 +132,9 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
     return;
   }
   lag_.record_own_limit();
-  if (supplier->served_end < midpoint && lag_.try_move(now))
-    penalize_supplier(*supplier, "is slow", supplier->escalate_penalty(kSlownessPenalty), now);
+  if (supplier->served_end >= midpoint || !lag_.try_move(now)) return;
+  penalize_supplier(*supplier, "is slow", supplier->escalate_penalty(kSlownessPenalty), now);
+  supplier->peer.set_slow_end(supplier->penalty_end);
 }
 
 void Lane::penalize_supplier(Candidate& supplier, std::string_view cause, Duration penalty, TimePoint now) {
@@ -154,7 +156,7 @@ void Lane::review_candidate(Candidate& candidate, TimePoint now) {
   if (candidate.requested.empty()) return;
   const bool is_parent = &candidate == router_.get_parent();
   if (candidate.close_count != candidate.peer.get_close_count() || !candidate.is_usable(now) ||
-      (!is_parent && now < candidate.penalty_end && router_.get_parent() && !router_.get_parent()->is_demoted(now))) {
+      (!is_parent && candidate.is_penalized(now) && router_.get_parent() && !router_.get_parent()->is_demoted(now))) {
     return cancel_requests(candidate, {0, kMaxOffset});
   }
   RangeSet unneeded = candidate.requested;
@@ -242,7 +244,7 @@ void Lane::send_request(const Assignment& assignment, TimePoint now) {
 
 Candidate* Lane::find_holder(Offset offset, const Candidate* excluded, TimePoint now, const auto& predicate) {
   const auto get_rank = [&](const Candidate& candidate) {
-    return std::tuple(now < candidate.penalty_end, candidate.get_distance(), candidate.is_behind);
+    return std::tuple(candidate.is_penalized(now), candidate.get_distance(), candidate.is_behind);
   };
   Candidate* best = nullptr;
   for (Candidate& candidate : router_.get_candidates()) {
@@ -268,7 +270,7 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
   const bool is_held = is_routed && parent->holds(offset, now);
   const bool is_overdue = offset < demand_.overdue_end || stall_.get_duration(now) >= kOverdueDelay;
   Candidate* first = find_holder(offset, nullptr, now, [&](const Candidate& other) {
-    if (is_routed && now < other.penalty_end && (is_held || !is_overdue)) return false;
+    if (is_routed && other.is_penalized(now) && (is_held || !is_overdue)) return false;
     return other.get_distance() < parent_distance ||
            (other.get_distance() == parent_distance && !is_held && (&other == parent || !is_routed || !other.is_full));
   });
@@ -283,7 +285,7 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
   if (!is_overdue) return nullptr;
 
   if (Candidate* const holder = find_holder(offset, first, now, [&](const Candidate& other) {
-        return other.get_distance() <= first->get_distance() && has_credit(other) && now >= other.penalty_end &&
+        return other.get_distance() <= first->get_distance() && has_credit(other) && !other.is_penalized(now) &&
                !other.is_full;
       })) {
     return holder;

@@ -86,8 +86,11 @@ bool LaneRouter::is_importer(const Candidate& candidate) const {
 }
 
 bool LaneRouter::can_wait_at(const Candidate& candidate, TimePoint now) const {
+  // Members that are cut off together may each claim a route through another.
+  const bool is_cut_off = urgency_ == Urgency::kStarved && candidate.route && candidate.route->is_stalled &&
+                          !candidate.holds(needed_offset_, now);
   return candidate.is_usable(now) && !candidate.is_demoted(now) && candidate.route->prospect == Prospect::kRouted &&
-         candidate.route->detour != context_.self && !(urgency_ == Urgency::kStarved && candidate.route->is_stalled) &&
+         candidate.route->detour != context_.self && !is_cut_off &&
          (candidate.is_earlier || is_importer(candidate) || &candidate == archive_);
 }
 
@@ -143,7 +146,8 @@ void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint 
     }
   }
   const bool lacks_route = !parent && state_ == State::kSearching;
-  needs_archive_ = (lacks_route || urgency == Urgency::kStarved) && may_be_trimmed(needed_offset, now);
+  const bool is_far = parent && parent->get_distance() > Distance::kSite;
+  needs_archive_ = (!parent || is_far || urgency == Urgency::kStarved) && may_be_trimmed(needed_offset, now);
   archive_ = needs_archive_ ? select_archive(needed_offset, now) : nullptr;
   if (lacks_route && archive_ && can_wait_at(*archive_, now)) parent = archive_;
   const auto get_parent_distance = [&] { return parent ? parent->get_distance() : Distance::kSender; };

@@ -42,8 +42,9 @@ struct Candidate {
   Distance get_distance() const { return peer.get_distance(); }
   bool is_usable(TimePoint now) const { return route && route->prospect != Prospect::kNone && peer.is_reachable(now); }
   bool holds(Offset offset, TimePoint now) const { return held.contains(offset) && is_usable(now); }
+  bool is_penalized(TimePoint now) const { return now < penalty_end; }
   /// Others are preferred.
-  bool is_demoted(TimePoint now) const { return is_behind || now < penalty_end; }
+  bool is_demoted(TimePoint now) const { return is_behind || is_penalized(now); }
   /// Returns the duration of the next penalty.
   Duration escalate_penalty(Duration first_penalty);
 };

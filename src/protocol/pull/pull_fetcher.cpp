@@ -231,6 +231,11 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
     const Rate floor_rate = announcement.min_rate * kCatchUpHeadroom - group_rate * (1 - group_.get_loss());
     backfill.max_rate = std::min(backfill.max_rate, std::max(spare_rate, floor_rate));
   }
+  // By relay, the live bytes need every member's upload, and others wait for this member's stripes.
+  if (group_stripes == 0 && !backfill.window.empty() && context_.is_active() &&
+      context_.reuse_map.count_transmitted({puller_->get_live_cursor().find_position(), context_.sender.sent_end}) > 0)
+    backfill.max_rate = std::min(
+        backfill.max_rate, std::max(get_goodput() * kMinUnicastShare, std::max(kProgressRate, announcement.min_rate)));
   puller_->poll(live, backfill, timer);
 }
 

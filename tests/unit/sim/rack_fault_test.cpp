@@ -103,7 +103,7 @@ TEST(AdoptionLimit, EverySiteContinuesFromTheSenderWithoutAnotherParent) {
   EXPECT_EQ(result["is_delivered"], true) << result["failure"];
   EXPECT_EQ(result["ejections"]["count"], 1);
   EXPECT_LE(result["longest_survivor_stall"]["duration_s"], kMaxStallSeconds);
-  EXPECT_LE(result["sender"]["packets_received_per_s"]["mean"], 500);
+  EXPECT_LE(result["sender"]["messages_received_max_1s"], 500);
 }
 
 TEST(CappedSite, ReturningRackStallsNoOtherRack) {

@@ -16,7 +16,7 @@ TEST(RosterReload, ReplacingMembersOfAStreamStallsTheOthersBriefly) {
     const Json result = run_scenario(scenario);
     EXPECT_EQ(result["is_delivered"], true) << result["failure"];
     EXPECT_LE(result["longest_survivor_stall"]["duration_s"], 2);
-    EXPECT_LE(result["sender"]["packets_received_per_s"]["max_1s"], 500);
+    EXPECT_LE(result["sender"]["messages_received_max_1s"], 500);
   }
 }
 

@@ -49,7 +49,7 @@ TEST(LowerBound, CountsEachThreadAndTheSharedCores) {
 TEST(LowerBound, RelayNeedsTheTotalUploadCapacity) {
   const std::string arguments = "--fault 0s:output-link-rate:all:12.5mbit";
   expect_bound(arguments, 8 * kFraming, "sender link");
-  expect_bound(arguments + " --data-path relay", 32 * kFraming, "total upload");
+  expect_bound(arguments + " --data-path relay", 32 * 1514.0 / (1514 - kConnectionWireOverhead), "total upload");
 }
 
 TEST(LowerBound, DowntimeCountsUnlessSpareCapacityCoversIt) {
