@@ -43,6 +43,7 @@ Whole `treecast wait` commands on an open gate, over loopback, on a machine with
 | 1 kB, 1 segment, 1 member | 14 ms (23) | 19 ms (27) | 0.42 s (0.43) |
 | 4 GB, 61 segments, 1 member | 17 ms (28) | 19 ms (24) | 0.63 s (0.64) |
 | 1 kB, the last of 40 members | | | 1.05 s (1.24) |
+| The same after 15 s without input, when members report every 400 ms; on two busy cores | | | 3.2 s (4.3) |
 
 The gate reads three records and one `stat` for each segment. `latest` waits for requests, reports and heartbeats, each up to 100 ms a level, and polls every 200 ms.
 

@@ -79,7 +79,10 @@ def test_prometheus_scrapes_a_push_and_raises_alerts(create_cluster):
         wait_until(lambda: f"Treecast{name}" in get_alert_states(), f"alert {name} is active")
     assert get_alert_states()["TreecastMembersEjected"] == "firing"
     assert {rule["health"] for group in query_api("rules")["groups"] for rule in group["rules"]} == {"ok"}
-    assert set(re.findall(r"treecast_\w+", RULES_PATH.read_text())) <= set(query_api("label/__name__/values"))
+    # These exist only for a member with a gap or a lag. test_stream_gaps.py raises their alerts.
+    member_metrics = {"treecast_inventory_stream_gap_bytes", "treecast_inventory_stream_lag_seconds"}
+    rule_metrics = set(re.findall(r"treecast_\w+", RULES_PATH.read_text()))
+    assert rule_metrics - member_metrics <= set(query_api("label/__name__/values"))
     for address in sender_address, monitor_address, receiver_addresses[0]:
         subprocess.run(["promtool", "check", "metrics"], input=open_url(address, "/metrics").read(), check=True)
 
