@@ -29,7 +29,7 @@ busy AMD EPYC virtual machine, and wrote to tmpfs. The daemon was the source's, 
 - **A receiver copies a batch before it opens it.** AES-GCM may read its input twice, so bytes that change meanwhile could pass
   authentication and yet decrypt to something else. The daemon overwrites the ring without waiting, and is not trusted with keys.
 - **It copies with `pread`.** A mapping is 0.15 s/GB cheaper, but adds 64 MiB to the resident size of every receiver, which would hide
-  the leaks that the stream scenarios look for.
+  the leaks that the stream scenarios look for. It now uses the mapping from its second pass on; see [cpu-per-byte.md](cpu-per-byte.md).
 - **After an overrun, a receiver skips to the newest quarter of the ring.** At the ring's tail it would lose a part of every frame.
 - **Each transfer has its own receive buffer of 1 MiB.** In a shared one, a slow stream's cached bytes would keep a fast push's memory alive.
 
