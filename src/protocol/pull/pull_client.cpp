@@ -49,6 +49,15 @@ bool PullClient::is_fetching(StripeIndex stripe, TimePoint now) const {
   return now - request_times_[stripe] < kRefreshInterval;
 }
 
+Offset PullClient::predict_next_request(TimePoint now) const {
+  Offset offset = kMaxOffset;
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
+    if (is_fetching(stripe, now) && (group_stripes_ >> stripe & 1) == 0)
+      offset = std::min(offset, request_ends_[stripe]);
+  }
+  return offset;
+}
+
 bool PullClient::handle_request(const Record& record, const ServedLog& log, TimePoint now) {
   const std::optional<PullRequest> request = decode_tagged<PullRequest>(record.message);
   if (!request || request->member >= context_.get_member_count()) return false;
@@ -64,7 +73,11 @@ bool PullClient::handle_request(const Record& record, const ServedLog& log, Time
     set->insert_all(request->immediate);
   }
   for (const RangeSet* ranges : {&request->waiting, &request->immediate}) {
-    for (const Range range : ranges->get_ranges()) request_times_[context_.layout.get_stripe(range.begin)] = now;
+    for (const Range range : ranges->get_ranges()) {
+      const StripeIndex stripe = context_.layout.get_stripe(range.begin);
+      request_times_[stripe] = now;
+      request_ends_[stripe] = range.end;
+    }
     requested_end_ = std::max(requested_end_, ranges->get_upper_bound());
   }
   if (request->immediate.empty()) return true;

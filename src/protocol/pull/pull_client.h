@@ -32,6 +32,8 @@ class PullClient {
   const RangeSet& get_pending() const { return pending_; }
   /// The requests for bytes that this node has yet to receive.
   const RangeSet& get_waiting() const { return waiting_; }
+  /// The lowest offset at which the member is likely to continue a stripe, or kMaxOffset.
+  Offset predict_next_request(TimePoint now) const;
   /// One past the highest offset that the member has requested.
   Offset get_requested_end() const { return requested_end_; }
   /// The end of the latest payload.
@@ -56,6 +58,7 @@ class PullClient {
   bool is_reading_ = false;  ///< The first of ready_ awaits the disk.
   Offset requested_end_ = 0;
   Offset served_end_ = 0;
+  std::array<Offset, kMaxStripeCount> request_ends_{};  ///< Of the latest request in each stripe.
   uint32_t group_stripes_ = 0;
   Offset known_reuse_end_ = 0;    ///< PullRequest::reuse_end.
   Offset checked_reuse_end_ = 0;  ///< pending_ has no skipped bytes from known_reuse_end_ up to this offset.

@@ -63,7 +63,7 @@ void PullServer::poll(const ServedLog& log, PollTimer& timer) {
   queries_.clear();
   std::erase_if(children_,
                 [&](const auto& entry) { return timer.now - entry.second.query_time > 2 * kRefreshInterval; });
-  log.reader.set_cache_begin(find_cache_begin(log));
+  log.reader.set_cache_begin(find_cache_begin(log, timer.now));
 }
 
 void PullServer::send_records(const ServedLog& log, PollTimer& timer) {
@@ -170,12 +170,14 @@ StripeHoldings PullServer::build_holdings(const Need& need, Offset reuse_end, Me
   return holdings;
 }
 
-Offset PullServer::find_cache_begin(const ServedLog& log) const {
+Offset PullServer::find_cache_begin(const ServedLog& log, TimePoint now) const {
   const Offset end = std::min(log.end, log.reader.get_available().get_upper_bound());
   const bool has_group = context_.get_announcement().group.kind != GroupKind::kNone;
   Offset begin = end - (has_group ? std::min(end, context_.sender.rate.get_byte_count(kRepairDuration)) : 0);
   for (const PullClient& client : clients_) {
     if (!client.get_pending().empty()) begin = std::min(begin, client.get_pending().get_ranges().front().begin);
+    // A member whose credit or window is full has no request pending. The sender would read and hash its bytes again.
+    if (context_.self == kSenderIndex) begin = std::min(begin, client.predict_next_request(now));
   }
   return begin;
 }

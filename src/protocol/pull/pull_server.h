@@ -44,7 +44,7 @@ class PullServer {
   void answer_query(const HoldingsQuery& query, MemberIndex origin, const ServedLog& log, TimePoint now) const;
   StripeHoldings build_holdings(const Need& need, Offset reuse_end, MemberIndex origin, const ServedLog& log,
                                 TimePoint now) const;
-  Offset find_cache_begin(const ServedLog& log) const;
+  Offset find_cache_begin(const ServedLog& log, TimePoint now) const;
 
   const TransferContext& context_;
   RouteProvider get_route_;
