@@ -33,11 +33,13 @@ quarter within minutes. Versions therefore ran at the same time on separate CPUs
 | | Stream: the receiver; `tail` | 4.13, 4.04, 3.95; 1.6 | 4.11, 3.99, 3.80; 1.5 |
 | | `fast-relay --size 2GB`, alternating: a head; the sender | 3.29 to 3.42; 3.59 to 3.82 | 3.19 to 3.39; 3.41 to 3.82 |
 | | The same in Gbit/s, where `mbuffer` reached 4.65 to 4.83 | 3.06 to 3.88 | 3.32 to 3.52 |
+| The final code, with later changes to the protocol | `fast-relay --size 2GB`, alternating: a head; the sender | 2.87 to 3.30; 3.27 to 3.55 | 2.80 to 3.49; 2.76 to 3.33 |
+| | The same in Gbit/s, where `mbuffer` reached 4.74 to 9.20 | 3.28 to 4.87 | 3.27 to 5.51 |
 
-The last row shows no gain. Other jobs took about half of its CPUs, so it needs a repetition on an idle machine.
+`fast-relay` shows no gain beyond its noise, except at the sender. Other jobs shared its CPUs, so it needs a repetition on an idle machine.
 
-The costs are in memory. The mapped ring adds 64 MiB of shared pages to each receiver's resident size until it leaves its last group. In `fast-relay`, a head's
-peak was 205 to 230 MiB against 140 to 229, and the sender's 346 to 351 against 322 to 398.
+The cost is in memory. The mapped ring adds 64 MiB of shared pages to each receiver's resident size until it leaves its last group. In the final
+`fast-relay`, a head's peak was 158 to 198 MiB against 189 to 209, and the sender's 328 to 361 against 308 to 437.
 
 ## What failed
 
