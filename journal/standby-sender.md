@@ -26,3 +26,22 @@ Automation exposed three gaps that an operator had covered:
 
 A wrong guess: the label search was expected to supply the leader's manifest. It reported an unfinished log only after the label's
 proposal, which comes 2 s before the end, so the first version refused every early take-over.
+
+## Measurements
+
+`python3 -m tools.faults standby --work-dir /dev/shm/DIR [--repeat-count N]`: four receivers in network namespaces, a 200 Mbit/s stream and a
+push beside it. The time runs from the fault until the new leader has confirmed a new byte. Each row is one run.
+
+| CPUs | Faults | Median of kill, pause, partition | Longest | Over 15 s | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 12, reserved | 9 | 8.4, 9.0, 8.4 s | 12.7 s | 0 | None |
+| 3, shared with compilers and tests at a load average of 100 | 60, and 26.6 GB | 14.3, 14.1, 15.6 s | 24.4 s | 28, so the run failed its limit | None |
+
+In both, every reader's output equalled the producer's, and no old leader confirmed beyond a take-over. The 60 faults have not run on reserved CPUs.
+
+In the first run, detection and leases took 5.3 to 6 s, the import 0.4 to 3.8 s, and the first confirmation about 1 s more. The import
+copies the unconfirmed bytes as an object, at about 30 MB/s. The scenario injects each fault while the members may still be catching up from the previous
+one, so there were up to 100 MB of them. Importing over a connection of the pull engine is the next gain.
+
+In the simulator, 14 of the first 1,600 standby seeds lost an operator's ejection. In the seed that was traced, a key rotation had dropped the list, which was not
+signed again. With that fixed, seeds 1 to 2,000 of `fuzz --only-standbys` pass.
