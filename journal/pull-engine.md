@@ -112,8 +112,7 @@ data path's changes causes the loss is not isolated. That machine has no VAES, s
 ## Not done
 
 - A member does not yet consult its own base when its peers have lost the reuse map.
-- The group still has the old engine's four controllers, less the roots' limits, and no window holds it back. It does not try relay when only
-  multicast is policed, and a lagging member does not retry it before `--min-rate` ejects it.
+- [group-rate.md](group-rate.md#not-done) lists what the group lacks.
 - With one stripe, there is no other lane to compare with, so a slow parent stays.
 - `--max-site-rate` is divided among the stripes by their importers, for each transfer and cursor.
 - Reports still use the old bindings.

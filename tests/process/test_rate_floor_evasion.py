@@ -87,6 +87,6 @@ def test_stream_ejects_a_lossy_member_below_the_floor(start_cluster):
     cluster = start_cluster(5)
     receiver = cluster.receivers[-1]
     sender = start_endless_stream(cluster, "--max-rate", "16mbit", "--min-rate", "12mbit", "--buffer", "16MB")
-    cluster.fabric.set_inbound_loss(receiver.placement.host, 0.35)
+    cluster.fabric.set_inbound_loss(receiver.placement.host, 0.5)
     reason = repeat_fault_until_ejection(sender, receiver, lambda _: None)
     assert reason == "below_rate_floor", get_member_status(sender, receiver)

@@ -23,8 +23,12 @@ constexpr Duration kMaxCappedRepairTime = 1s;
 constexpr double kSurveyRateFactor = 2;
 /// A member that pulls this share of the sender's rate has no flood of multicast on its link.
 constexpr double kMaxFloodedShare = 0.75;
-/// Where leaving the group frees nothing, a member tolerates this loss of the group's packets.
-constexpr double kMaxFloodedLoss = 0.3;
+/// After a retry of the group, loss is no reason to leave it while the goodput is this share of --min-rate.
+constexpr double kMinRetryShare = 0.5;
+/// While it then loses packets, its repairs may take this share of the group's rate, and its window is larger by this
+/// factor, because they are slow.
+constexpr double kFloodedRepairShare = 0.15;
+constexpr double kFloodedWindowFactor = 4;
 /// Probing a link that limits all traffic causes less loss than this.
 constexpr double kMinPolicedLoss = 0.06;
 
@@ -236,6 +240,11 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
       context_.reuse_map.count_transmitted({puller_->get_live_cursor().find_position(), context_.sender.sent_end}) > 0)
     backfill.max_rate = std::min(
         backfill.max_rate, std::max(get_goodput() * kMinUnicastShare, std::max(kProgressRate, announcement.min_rate)));
+  // The group has filled the link that it flooded, so each unicast byte displaces one of its bytes.
+  if (has_retried_group_ && !group_rate.is_zero() && group_.get_loss() > kMinUnicastShare) {
+    live.max_rate = std::min(live.max_rate, group_rate * kFloodedRepairShare);
+    backfill.max_rate = std::min(backfill.max_rate, kLowestRate);
+  }
   puller_->poll(live, backfill, timer);
 }
 
@@ -377,7 +386,8 @@ void PullFetcher::sample_progress(TimePoint now) {
   }
   window_.resize(get_group_stripes() == 0
                      ? get_goodput()
-                     : std::max(get_goodput(), std::min(context_.sender.rate, group_.get_estimate().rate)),
+                     : std::max(get_goodput(), std::min(context_.sender.rate, group_.get_estimate().rate)) *
+                           (has_retried_group_ ? kFloodedWindowFactor : 1),
                  max_round_trip_time);
   replica_.set_buffer_capacity(window_.get_buffer_capacity());
 
@@ -390,8 +400,9 @@ void PullFetcher::sample_progress(TimePoint now) {
   const uint64_t partial_frame_size = std::min(kMiB, window_.get_size() / 2);
   const uint32_t group_stripes = get_group_stripes();
   const bool was_lagging = is_lagging();
-  const bool is_group_preferred = has_retried_group_ && group_.get_loss() < kMaxFloodedLoss &&
-                                  get_goodput() >= context_.get_announcement().min_rate;
+  // On a full link, repairs displace the group's packets and so sustain a loss, although the goodput suffices.
+  const bool is_group_preferred =
+      has_retried_group_ && get_goodput() >= context_.get_announcement().min_rate * kMinRetryShare;
   const ProgressSample sample{
       .interval = now - std::exchange(sample_time_, now),
       .sender_rate = context_.sender.rate,
