@@ -15,7 +15,8 @@ The threat model, in `docs/security.md`, was written first.
 | XOR of MACs, at checkpoints that the sender names | 16 bytes for each statement | A heartbeat takes 100 ms for each level, and a member behind every checkpoint can confirm nothing. Not built |
 | **XOR of MACs, and the member rounds its own offset** | The same | Built. Everything behind `SummaryVerifier` is unchanged |
 
-- The grid is a power of two, so members with different ideas of the rate still agree. It widens with the lag, and vanishes once the sender is idle.
+- The grid is a power of two, so members with different ideas of the rate still agree. It widens with the lag, and vanishes once neither the sender nor the member advances.
+  At first it kept the lag's share then, and 5 of 60 fault seeds with keys hung: a full spool waited for the release of its own last frame.
   A stream's rounded offset is no frame boundary, so the sender rounds it down again, and the member never rounds below the start of a run.
 - A member that changes its parent is reported twice for a second. Its MAC would cancel out, so overlapping entries stay apart.
 - One wrong MAC voids every sum that contains it. Ending all merging would send an estimated 500 kB a round. A rejection instead walks down the tree, and only the
@@ -44,6 +45,15 @@ The roster grows by 160 kB. The busiest second counts every packet, not only rep
 
 Real CPU time for 5,000 keys, on one core: converting them to X25519 0.38 s, key agreement 0.22 s, verifying the receipts 0.38 s, and one pass of MACs 0.2 ms.
 The first two would have come on top of the join, so the sender now does them on all cores before its first offer.
+
+Real processes: `python3 -m bench.host_keys --bytes 300000000 --receivers 6`, at `--max-rate 1gbit` on tmpfs and 12 CPUs of a busy machine, alternating. Seconds to the verdict:
+
+| Data path | Without keys | With keys | Medians |
+| --- | --- | --- | --- |
+| `loopback`, by relay | 2.601, 2.602, 2.649 | 2.606, 2.601, 2.619 | +0.2% |
+| `multicast` | 2.761, 2.879, 2.763 | 2.774, 2.752, 2.981 | +0.4%; the worst runs differ by 3.5% |
+
+No byte of a push is encrypted twice. A push that only the CPU limits was not timed.
 
 ## Not done
 

@@ -18,7 +18,6 @@ struct ReceiverOptions {
   std::string name;  ///< The name in the roster. Default: the host name.
   std::string listen_address = "0.0.0.0:7400";
   std::filesystem::path key_file;
-  std::filesystem::path identity_file;  ///< The host key, if the receiver has one. See create_host_key().
   std::filesystem::path data_directory;
   /// For multicast. Default: the interface that holds `listen_address`, or else that of the route to the sender.
   std::string interface_name;
@@ -46,6 +45,7 @@ struct ReceiverOptions {
   /// If set, called at each reload, which applies only the keys. Returns the names of the other settings that have
   /// changed in their source, such as a configuration file. The reload names them, or the Error that this throws.
   std::function<std::vector<std::string>()> list_changed_settings;
+  std::filesystem::path identity_file;  ///< The host key, if the receiver has one. See create_host_key().
 };
 
 /// A resident receiver: accepts every transfer that names it, and serves its neighbours in the trees.

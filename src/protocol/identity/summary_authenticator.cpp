@@ -36,13 +36,16 @@ void SummaryAuthenticator::authenticate_summary(Summary& summary, uint64_t first
 
 Offset SummaryAuthenticator::round_offset(const Claim& claim, TimePoint now) {
   const SenderState& sender = context_.sender;
-  if (std::exchange(sent_end_, sender.sent_end) != sender.sent_end) sent_time_ = now;
+  const std::pair progress(sender.sent_end, claim.durable_end);
+  if (std::exchange(progress_, progress) != progress) progress_time_ = now;
+  // Both may be waiting for the release of the member's last frame, which any rounding would omit.
+  const bool is_stalled = now >= progress_time_ + kClaimTolerance;
   // A lower offset could lie in a frame of the previous run.
   const bool is_new_run = std::exchange(run_id_, claim.run_id) != claim.run_id;
-  if (is_new_run || claim.published_digest || claim.durable_end < claimed_end_) return claimed_end_ = claim.durable_end;
+  if (is_stalled || is_new_run || claim.published_digest || claim.durable_end < claimed_end_)
+    return claimed_end_ = claim.durable_end;
 
-  // An idle sender may wait for the last byte.
-  const uint64_t tolerance = now < sent_time_ + kClaimTolerance ? sender.rate.get_byte_count(kClaimTolerance) : 0;
+  const uint64_t tolerance = sender.rate.get_byte_count(kClaimTolerance);
   const uint64_t lag = Range{claim.durable_end, sender.sent_end}.size();
   const uint64_t step = std::bit_floor(std::max({tolerance, lag / kStepsPerLag, uint64_t{1}}));
   return claimed_end_ = std::max(claimed_end_, claim.durable_end / step * step);

@@ -27,9 +27,9 @@ class SummaryAuthenticator {
   std::optional<Receipt> receipt_;
   bool is_receipt_acknowledged_ = false;
   Offset claimed_end_ = 0;
-  uint64_t run_id_ = 0;  ///< Of the frames from claimed_end_ on.
-  Offset sent_end_ = 0;
-  TimePoint sent_time_ = kInfinitePast;  ///< When sent_end_ last changed.
+  uint64_t run_id_ = 0;                      ///< Of the frames from claimed_end_ on.
+  std::pair<Offset, Offset> progress_;       ///< The sender's sent_end and this member's durable_end.
+  TimePoint progress_time_ = kInfinitePast;  ///< When progress_ last changed.
 };
 
 }  // namespace treecast
