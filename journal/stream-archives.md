@@ -33,7 +33,7 @@ One run each, on 12 CPUs beside builds, so the latencies are noisy. They are tho
 The live stream keeps its rate, but its latency up to doubles. The catch-up fills the archive's uplink, and shares the CPUs; the two are not separated.
 
 Simulated, a returning rack of five took 2.06 times its missed 4.4 MB from a remote archive by relay, on the wire and with the archive's ordinary share of the live stream.
-The test's rack of four stays below 2.
+The test counts only the missed bytes, and its rack of four stays below 2.
 
 ## Not done
 

@@ -1,5 +1,6 @@
 // Members fetch from archives the bytes of a stream that their neighbours have trimmed.
 
+#include "record_ranges.h"
 #include "scripted_tree.h"
 
 namespace treecast::sim {
@@ -51,29 +52,29 @@ TEST_P(Archive, RackThatReturnsTakesAboutOneCopyAcrossTheSiteLink) {
   World world(create_options(GetParam(), {9}));
   stop_for_ten_spools(world, {0, 4});
   uint64_t sent_size = 0;
+  const Offset missed_end = get_status(world, 9).durable_end;
   world.add_send_filter([&](const Transmission& transmission) {
-    if (transmission.source == 9 && transmission.destination < 4 &&
-        std::holds_alternative<ConnectionPackets>(transmission.content)) {
-      sent_size += transmission.wire_sizes.get_prefix_size(transmission.wire_sizes.count);
+    if (transmission.source == 9 && transmission.destination < 4) {
+      sent_size += find_record_ranges(transmission).count_values({0, missed_end});
     }
     return true;
   });
-  const uint64_t missed_size = get_status(world, 9).durable_content_size;
 
   for (MemberIndex member = 0; member < 4; ++member) world.get_receiver(member).start();
 
   expect_no_gaps(world);
-  EXPECT_GT(sent_size, missed_size / 2);
-  EXPECT_LT(sent_size, 2 * missed_size);
+  EXPECT_GT(sent_size, missed_end / 2);
+  EXPECT_LT(sent_size, 2 * missed_end);
 }
 
 TEST_P(Archive, MemberUsesTheNearestOne) {
   World world(create_options(GetParam(), {5, 9}));
   stop_for_ten_spools(world, {0, 1});
   std::map<NodeIndex, uint64_t> sent_sizes;
+  const Offset missed_end = get_status(world, 9).durable_end;
   world.add_send_filter([&](const Transmission& transmission) {
-    if (transmission.destination == 0 && std::holds_alternative<ConnectionPackets>(transmission.content))
-      sent_sizes[transmission.source] += transmission.wire_sizes.get_prefix_size(transmission.wire_sizes.count);
+    if (transmission.destination == 0)
+      sent_sizes[transmission.source] += find_record_ranges(transmission).count_values({0, missed_end});
     return true;
   });
 

@@ -3,24 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "known_bugs.h"
+#include "record_ranges.h"
 #include "sim/fuzz/world.h"
-#include "wire/pull_records.h"
 
 namespace treecast::sim {
 namespace {
-
-/// True if `transmission` has the start of a record whose payload contains the log byte at `offset`.
-bool starts_record_with(const Transmission& transmission, Offset offset) {
-  const auto* packets = std::get_if<ConnectionPackets>(&transmission.content);
-  return packets && std::ranges::any_of(packets->pieces, [&](const StreamPiece& piece) {
-           const ByteView bytes = piece.data.bytes;
-           if (bytes.size() <= kRecordHeaderSize) return false;
-           const std::optional<PullReply> reply = decode_tagged<PullReply>(bytes.subspan(kRecordHeaderSize));
-           const auto payload_size = load_little_endian<uint32_t>(&bytes[sizeof(uint32_t)]);
-           return reply && load_little_endian<uint32_t>(bytes.data()) == bytes.size() - kRecordHeaderSize &&
-                  Range{reply->offset, reply->offset + payload_size}.contains(offset);
-         });
-}
 
 TEST(StreamFault, ImportedSpoolResumesWithAnotherKey) {
   World world({.version_count = 0, .stream_size = 200'000});
@@ -94,7 +81,8 @@ TEST(StreamFault, RestoredSenderCompletesMembersThatHoldItsLostFramesBeyondAGap)
     const Offset gap_offset = workload.get_session()->get_progress().sent_end;
     const TimePoint restore_time = world.get_time() + seed * 700ms;
     world.add_send_filter([&](const Transmission& transmission) {
-      const bool is_dropped = world.get_time() < restore_time && starts_record_with(transmission, gap_offset);
+      const bool is_dropped =
+          world.get_time() < restore_time && find_record_ranges(transmission).contains_value(gap_offset);
       drop_count += is_dropped ? 1 : 0;
       return !is_dropped;
     });
