@@ -2,7 +2,6 @@
 
 import time
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import DATASET, MB, generate_source
 from test_partial_partitions import get_durable_offset
@@ -35,7 +34,6 @@ def test_stream_ejects_a_slow_member_that_holds_the_full_buffer(start_cluster):
     assert reason == "below_rate_floor"
 
 
-@mark_open_bug("trailing-neighbour-ejects-behind-shared-link", strict=False)
 def test_push_keeps_a_member_behind_a_narrow_rack_link_whose_neighbour_was_paused(start_cluster):
     cluster = start_cluster(4, data_path=DataPath.RELAY, rack_size=2)
     healthy_receiver, neighbour = cluster.receivers[2:]
@@ -50,5 +48,4 @@ def test_push_keeps_a_member_behind_a_narrow_rack_link_whose_neighbour_was_pause
     neighbour.process.resume()
 
     reason = wait_for_ejection(sender, healthy_receiver, timeout_s=7)
-    with expect_bug():
-        assert reason is None
+    assert reason is None

@@ -2,7 +2,6 @@
 
 import time
 
-from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import MB, skip_unless_mounting_is_allowed
 from test_rate_floor_evasion import get_member_status, start_endless_stream
@@ -40,7 +39,6 @@ def test_stream_ejects_a_slow_member_whose_only_rack_neighbour_has_a_full_disk(c
     assert reason == "below_rate_floor"
 
 
-@mark_open_bug("heavy-loss-holds-stream-below-floor", strict=False)
 def test_stream_ejects_a_member_that_loses_most_packets_in_both_directions(start_cluster):
     cluster = start_cluster(8, data_path=DataPath.RELAY, rack_size=4)
     lossy_receiver = cluster.receivers[5]
@@ -53,5 +51,4 @@ def test_stream_ejects_a_member_that_loses_most_packets_in_both_directions(start
 
     reason = wait_for_ejection(sender, lossy_receiver)
     rate = 8 * (sender.get_status()["confirmed_offset"] - start_offset) / EJECTION_TIMEOUT_S
-    with expect_bug():
-        assert reason or rate >= MIN_RATE
+    assert reason or rate >= MIN_RATE

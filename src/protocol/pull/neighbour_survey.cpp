@@ -1,6 +1,7 @@
 #include "protocol/pull/neighbour_survey.h"
 
-#include <ranges>
+#include <algorithm>
+#include <functional>
 
 namespace treecast {
 namespace {
@@ -19,12 +20,13 @@ NeighbourSurvey::NeighbourSurvey(const TransferContext& context, const MissingBy
 
 // The roster is sorted by location, so each scope is one range of it.
 Range NeighbourSurvey::find_members(Distance distance) const {
-  const auto is_outside = [&](MemberIndex member) { return compute_distance(context_, member) > distance; };
-  const auto earlier = std::views::iota(MemberIndex{0}, context_.self);
-  const auto later = std::views::iota(context_.self, context_.get_member_count());
-  return {static_cast<uint64_t>(std::ranges::partition_point(earlier, is_outside) - earlier.begin()),
-          context_.self +
-              static_cast<uint64_t>(std::ranges::partition_point(later, std::not_fn(is_outside)) - later.begin())};
+  const std::vector<Member>& members = context_.topology->roster.members;
+  const auto is_outside = [&](const Member& member) {
+    return compute_distance(context_, static_cast<MemberIndex>(&member - members.data())) > distance;
+  };
+  const auto self = members.begin() + context_.self;
+  return {static_cast<uint64_t>(std::partition_point(members.begin(), self, is_outside) - members.begin()),
+          static_cast<uint64_t>(std::partition_point(self, members.end(), std::not_fn(is_outside)) - members.begin())};
 }
 
 uint32_t NeighbourSurvey::count_surveyed_stripes() const {

@@ -301,7 +301,10 @@ void MemberSession::poll_reports(PollTimer& timer) {
   const Duration interval = is_dormant(timer.now) ? kDormantInterval
                             : is_idle             ? kMaxRenewalInterval
                                                   : kHeartbeatInterval;
-  if (!reporter_.is_due(binding, interval, timer)) return;
+  const bool is_report_due = reporter_.is_due(binding, interval, timer);
+  // A full link drops the parent's replies, which suspends the reports but must not restart the floor's window.
+  const bool is_measurement_due = pull_fetcher_ && fetcher_.is_slow() && binding.get_silence(timer.now) > kOverdueDelay;
+  if (!is_report_due && !is_measurement_due) return;
 
   spool_full_.update(is_spool_unread(), timer.now);
   // durable_end starts from zero and rises as stored bytes are re-verified, which counts as progress.
@@ -315,6 +318,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
       is_writable && push_fetcher_ && push_fetcher_->is_group_retry_undecided(timer.now), timer.now);
   if (rate_floor_.is_at_risk() && push_fetcher_) push_fetcher_->retry_group(timer.now);
   if (rate_floor_.is_at_risk() && pull_fetcher_) pull_fetcher_->try_other_sources(timer.now);
+  if (!is_report_due) return;
   Summary summary = build_own_summary(timer.now);
   if (authenticator_) authenticator_->authenticate_summary(summary, status.first_offset, timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
