@@ -5,7 +5,7 @@
 namespace treecast {
 namespace {
 
-Digest hash_fields(std::string context, const auto&... fields) {
+Digest hash_fields(const std::string& context, const auto&... fields) {
   Bytes bytes;
   Encoder{bytes}(context, fields...);
   return compute_sha256(bytes);

@@ -127,10 +127,9 @@ TEST(RosterCsv, ReportsABadHeaderOrEncoding) {
 }
 
 TEST(RosterCsv, ReadsPublicKeysInAnyCaseAndEncodesAnEmptyColumnAsNone) {
-  const std::string key(64, 'A');
-  for (const std::string title : {"public_key", "Public Key", "PUBLIC-KEY"}) {
-    const Bytes encoded =
-        encode_roster(parse_roster_csv("name,address," + title + "\r\na,10.0.0.1,\r\nb,10.0.0.2, " + key + " \r\n"));
+  const std::string rows = "\r\na,10.0.0.1,\r\nb,10.0.0.2, " + std::string(64, 'A') + " \r\n";
+  for (const std::string header : {"name,address,public_key", "name,address,Public Key", "name,address,PUBLIC-KEY"}) {
+    const Bytes encoded = encode_roster(parse_roster_csv(header + rows));
     const Roster roster = decode_roster(encoded).value();
     EXPECT_EQ(roster.list_keyed_members(), (RangeSet{{1, 2}}));
     EXPECT_EQ(roster.find_public_key(1).value().at(31), 0xaa);
