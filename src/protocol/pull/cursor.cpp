@@ -7,6 +7,8 @@ namespace {
 
 /// Under a cap, a request is for at most this much time, and a late one may make up for as much.
 constexpr Duration kPacingInterval = 25ms;
+/// The headers of the acknowledgment of a request, of its record, and of that record's last, partial packet.
+constexpr uint64_t kRequestOverhead = 200;
 
 }  // namespace
 
@@ -19,11 +21,11 @@ Cursor::Cursor(const TransferContext& context, PeerTable& peers, const MissingBy
 void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
   const Range previous = std::exchange(window_, demand.window);
   const bool has_moved = window_.begin < previous.begin || window_.begin >= previous.end;
-  if (has_moved && !window_.empty()) positions_.clear();
+  if (has_moved && !window_.empty()) passed_ends_.clear();
   const bool is_review_due = (has_moved && !window_.empty()) ||
                              std::exchange(group_stripes_, demand.group_stripes) != demand.group_stripes ||
                              timer.now >= std::min(review_time_, latest_review_time_ + kHeartbeatInterval);
-  if (is_review_due) update_overdue_end(timer.now);
+  if (is_review_due) update_overdue_end(demand.known_end, timer.now);
   for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
     const bool is_repair = (demand.group_stripes >> stripe & 1) != 0;
     const Offset horizon = std::max(demand.horizon, demand.awaited_ends[stripe]);
@@ -66,24 +68,25 @@ Offset Cursor::find_median_offset(bool merges_parents) const {
   return offsets[count / 2];
 }
 
-void Cursor::update_overdue_end(TimePoint now) {
+void Cursor::update_overdue_end(Offset known_end, TimePoint now) {
   Offset position = find_position();
   // One stripe has no others to compare with.
   if (const Candidate* parent = lanes_.front().get_router().get_parent(); parent && lanes_.size() == 1)
     position = std::max(position, parent->held.end);
-  position = std::min(position, window_.end);
-  positions_.emplace_back(now, position);
-  while (positions_.size() > 1 && now - positions_[1].first >= kBehindDelay) positions_.pop_front();
-  // The stripes advance side by side, so they are out of step by one block of each in any case.
+  // Stripes that advance side by side are out of step by one block of each, unless they have all that exists.
   const uint64_t cycle_size = context_.layout.get_run_size() * lanes_.size();
+  const bool is_complete = position >= known_end && known_end <= window_.end;
+  position = std::min(position, window_.end);
+  const Offset passed_end = is_complete ? known_end : Range{cycle_size, position}.size();
+  passed_ends_.emplace_back(now, passed_end);
+  while (passed_ends_.size() > 1 && now - passed_ends_[1].first >= kBehindDelay) passed_ends_.pop_front();
   const auto find_passed_end = [&](Duration delay) {
     Offset end = 0;
-    for (const auto& [time, earlier_position] : positions_) {
-      if (now - time >= delay) end = std::min(earlier_position, position);
+    for (const auto& [time, earlier_end] : passed_ends_) {
+      if (now - time >= delay) end = std::min(earlier_end, position);
     }
     // On a fast link, the window holds less than `delay`.
-    return std::max(Range{cycle_size, end}.size(),
-                    Range{std::max(window_.size() * 3 / 4, cycle_size), position}.size());
+    return std::max(end, Range{std::max(window_.size() * 3 / 4, cycle_size), position}.size());
   };
   overdue_end_ = find_passed_end(kOverdueDelay);
   behind_end_ = find_passed_end(kBehindDelay);
@@ -117,8 +120,8 @@ void Cursor::send_requests(const CursorDemand& demand, PollTimer& timer) {
       pacer_.record_transmission(range.size(), demand.max_rate, timer.now, kPacingInterval);
     // The members that import one stripe share its part of the cap.
     if (enters_site)
-      site_pacers_[stripe].record_transmission(range.size() * (1 + supplier->site_client_count), stripe_site_rate,
-                                               timer.now, kPacingInterval);
+      site_pacers_[stripe].record_transmission((range.size() + kRequestOverhead) * (1 + supplier->site_client_count),
+                                               stripe_site_rate, timer.now, kPacingInterval);
     *oldest = find_assignment(stripe);
   }
 }

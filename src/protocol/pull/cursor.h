@@ -38,7 +38,7 @@ class Cursor {
   /// The median of the stripes' first missing offsets. With `merges_parents`, the stripes of one parent count once, so
   /// that a slow parent of most stripes does not set the standard.
   Offset find_median_offset(bool merges_parents) const;
-  void update_overdue_end(TimePoint now);
+  void update_overdue_end(Offset known_end, TimePoint now);
   void send_requests(const CursorDemand& demand, PollTimer& timer);
 
   const TransferContext& context_;
@@ -46,7 +46,7 @@ class Cursor {
   std::deque<Lane> lanes_;
   Range window_;
   uint32_t group_stripes_ = 0;
-  std::deque<std::pair<TimePoint, Offset>> positions_;  ///< Recent results of find_position().
+  std::deque<std::pair<TimePoint, Offset>> passed_ends_;  ///< The offsets that most stripes had passed recently.
   Offset overdue_end_ = 0;
   Offset behind_end_ = 0;
   TimePoint review_time_ = kInfinitePast;

@@ -100,7 +100,6 @@ void Lane::review_stall(Candidate& supplier, TimePoint now) {
   const Duration stall_time =
       std::min(stall_.get_duration(now), now - supplier.request_time) - 4 * supplier.peer.get_round_trip_time();
   if (supplier.holds(needed_offset_, now)) {
-    supplier.penalty_end = std::max(supplier.penalty_end, supplier.peer.get_slow_end());
     if (std::min(stall_time, now - supplier.peer.get_data_time()) < kDeliveryTimeout) return;
     supplier.peer.close_connection();
   } else if (stall_time < kStarvationTimeout + (supplier.route->is_stalled ? 2 * kDeliveryTimeout : 0s) ||
@@ -134,7 +133,6 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
   lag_.record_own_limit();
   if (supplier->served_end >= midpoint || !lag_.try_move(now)) return;
   penalize_supplier(*supplier, "is slow", supplier->escalate_penalty(kSlownessPenalty), now);
-  supplier->peer.set_slow_end(supplier->penalty_end);
 }
 
 void Lane::penalize_supplier(Candidate& supplier, std::string_view cause, Duration penalty, TimePoint now) {

@@ -87,8 +87,8 @@ bool LaneRouter::is_importer(const Candidate& candidate) const {
 
 bool LaneRouter::can_wait_at(const Candidate& candidate, TimePoint now) const {
   // Members that are cut off together may each claim a route through another.
-  const bool is_cut_off = urgency_ == Urgency::kStarved && candidate.route && candidate.route->is_stalled &&
-                          !candidate.holds(needed_offset_, now);
+  const bool is_cut_off = candidate.route && candidate.route->is_stalled && !candidate.holds(needed_offset_, now) &&
+                          (&candidate != parent_ || urgency_ == Urgency::kStarved);
   return candidate.is_usable(now) && !candidate.is_demoted(now) && candidate.route->prospect == Prospect::kRouted &&
          candidate.route->detour != context_.self && !is_cut_off &&
          (candidate.is_earlier || is_importer(candidate) || &candidate == archive_);

@@ -207,8 +207,12 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
       std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
 
   const uint64_t horizon_size = std::max(peak_unicast_rate_.get_byte_count(kHorizon), kMinHorizonSize);
+  Offset horizon = window_.get_live_window(horizon_size).end;
+  // Storage writes frames in the order of their arrival, so those beyond a gap would delay the prefix.
+  if (status.backlog_size > window_.get_size() / 4)
+    horizon = std::min(horizon, missing_.find_first({get_live_window().begin, kMaxOffset}).begin + kMinHorizonSize);
   CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
-                    .horizon = window_.get_live_window(horizon_size).end,
+                    .horizon = horizon,
                     .known_end = get_known_end(timer.now),
                     .awaited_ends = awaited_ends_,
                     .group_stripes = has_missed_group_ ? 0 : group_stripes,
