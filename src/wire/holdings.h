@@ -57,14 +57,14 @@ struct StripeRoute {
   Offset position = 0;
   bool is_backlogged = false;         ///< Its storage is slower than its network.
   std::optional<MemberIndex> parent;  ///< Where its requests wait.
-  /// The first node on the way to the sender at which an earlier member of the stripe's order waits.
-  std::optional<MemberIndex> detour;
+  /// The nodes on the way to the sender at which an earlier member of the stripe's order waits, the farthest first.
+  std::vector<uint64_t> detours;
   /// The node's first missing offset, if its own path is too slow for the stripe.
   std::optional<Offset> limited_offset;
   bool is_stalled = false;  ///< The node receives nothing of the stripe, and is going to replace its own parent.
 
   void visit_fields(auto& visit) {
-    visit(prospect, position, is_backlogged, parent, detour, limited_offset, is_stalled);
+    visit(prospect, position, is_backlogged, parent, detours, limited_offset, is_stalled);
   }
 };
 

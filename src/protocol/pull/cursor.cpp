@@ -7,6 +7,8 @@ namespace {
 
 /// Under a cap, a request is for at most this much time, and a late one may make up for as much.
 constexpr Duration kPacingInterval = 25ms;
+/// The answers that arrive within this time share a review.
+constexpr Duration kMinReviewInterval = 4ms;
 /// The headers of the acknowledgment of a request, of its record, and of that record's last, partial packet.
 constexpr uint64_t kRequestOverhead = 200;
 
@@ -24,7 +26,7 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
   if (has_moved && !window_.empty()) passed_ends_.clear();
   const bool is_review_due = (has_moved && !window_.empty()) ||
                              std::exchange(group_stripes_, demand.group_stripes) != demand.group_stripes ||
-                             timer.now >= std::min(review_time_, latest_review_time_ + kHeartbeatInterval);
+                             timer.now >= std::min(get_review_time(), latest_review_time_ + kHeartbeatInterval);
   if (is_review_due) update_overdue_end(demand.known_end, timer.now);
   for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
     const bool is_repair = (demand.group_stripes >> stripe & 1) != 0;
@@ -46,8 +48,10 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
     latest_review_time_ = timer.now;
   }
   send_requests(demand, timer);
-  timer.schedule(review_time_);
+  timer.schedule(get_review_time());
 }
+
+TimePoint Cursor::get_review_time() const { return std::max(review_time_, latest_review_time_ + kMinReviewInterval); }
 
 Offset Cursor::find_position() const { return std::max(find_median_offset(false), find_median_offset(true)); }
 

@@ -35,6 +35,7 @@ class Cursor {
   Offset find_position() const;
 
  private:
+  TimePoint get_review_time() const;
   /// The median of the stripes' first missing offsets. With `merges_parents`, the stripes of one parent count once, so
   /// that a slow parent of most stripes does not set the standard.
   Offset find_median_offset(bool merges_parents) const;

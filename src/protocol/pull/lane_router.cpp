@@ -14,6 +14,8 @@ constexpr Duration kMaxPenalty = 1min;
 constexpr Duration kMinQueryInterval = 100ms;
 /// In each round of a search, about this many of a stripe's first hosts query the sender.
 constexpr uint32_t kSenderQueryCount = 3;
+/// One for each scope.
+constexpr size_t kMaxDetourCount = 4;
 
 }  // namespace
 
@@ -63,6 +65,9 @@ Candidate* LaneRouter::handle_holdings(MemberIndex node, const StripeHoldings& h
   const std::optional<MemberIndex>& parent = holdings.route.parent;
   if (candidate == nullptr || (parent && *parent != kSenderIndex && *parent >= context_.get_member_count()))
     return nullptr;
+  const std::vector<uint64_t>& detours = holdings.route.detours;
+  if (std::ranges::any_of(detours, [&](uint64_t member) { return member >= context_.get_member_count(); }))
+    return nullptr;
   candidate->route = holdings.route;
   candidate->held = {holdings.need.offset, holdings.held_end};
   candidate->served_end = holdings.served_end;
@@ -72,9 +77,8 @@ Candidate* LaneRouter::handle_holdings(MemberIndex node, const StripeHoldings& h
     return importer < context_.get_member_count() && context_.get_site(importer) == context_.get_site(context_.self);
   });
   candidate->reply_time = now;
-  if (!holdings.importers.empty() || holdings.route.detour) add_candidates(CandidateKind::kPeer);
-  if (holdings.route.detour && state_ == State::kSearching)
-    add_candidate(*holdings.route.detour, CandidateKind::kNeighbour);
+  if (!holdings.importers.empty() || !detours.empty()) add_candidates(CandidateKind::kPeer);
+  if (!detours.empty() && state_ == State::kSearching) add_candidate(detours.front(), CandidateKind::kNeighbour);
   for (const uint64_t importer : holdings.importers)
     add_candidate(static_cast<MemberIndex>(importer), CandidateKind::kPeer);
   return candidate;
@@ -85,12 +89,21 @@ bool LaneRouter::is_importer(const Candidate& candidate) const {
                                                      *candidate.route->parent) > candidate.get_distance();
 }
 
+bool LaneRouter::may_close_cycle(const Candidate& candidate, TimePoint now) const {
+  const std::vector<uint64_t>& detours = candidate.route->detours;
+  if (detours.empty()) return false;
+  if (std::ranges::count(detours, context_.self) > 0) return true;
+  // Of two members that supply their predecessors from the sender, only the later one may return to them.
+  return parent_ && parent_->peer.get_node() == kSenderIndex && !parent_->is_demoted(now) && parent_->is_usable(now) &&
+         context_.topology->plan.precedes(stripe_, context_.self, detours.front());
+}
+
 bool LaneRouter::can_wait_at(const Candidate& candidate, TimePoint now) const {
   // Members that are cut off together may each claim a route through another.
   const bool is_cut_off = candidate.route && candidate.route->is_stalled && !candidate.holds(needed_offset_, now) &&
                           (&candidate != parent_ || urgency_ == Urgency::kStarved);
   return candidate.is_usable(now) && !candidate.is_demoted(now) && candidate.route->prospect == Prospect::kRouted &&
-         candidate.route->detour != context_.self && !is_cut_off &&
+         !may_close_cycle(candidate, now) && !is_cut_off &&
          (candidate.is_earlier || is_importer(candidate) || &candidate == archive_);
 }
 
@@ -136,7 +149,7 @@ void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint 
     }
     if (parent) continue;
     if (!fallback && candidate.is_usable(now) && candidate.route->prospect != Prospect::kTrimmed &&
-        candidate.route->detour != context_.self) {
+        !may_close_cycle(candidate, now)) {
       fallback = &candidate;
     }
     const bool may_be_queried = candidate.peer.get_node() != kSenderIndex || &candidate == planned;
@@ -252,9 +265,11 @@ StripeRoute LaneRouter::get_route() const {
     return {.prospect = Prospect::kUnrouted};
   if (parent_ == nullptr) return {.prospect = Prospect::kRouted};
   const MemberIndex parent = parent_->peer.get_node();
-  return {.prospect = Prospect::kRouted,
-          .parent = parent,
-          .detour = parent_->is_earlier ? parent_->route->detour : std::optional(parent)};
+  StripeRoute route{.prospect = Prospect::kRouted, .parent = parent, .detours = parent_->route->detours};
+  if (!parent_->is_earlier) route.detours.push_back(parent);
+  if (route.detours.size() > kMaxDetourCount)
+    route.detours.erase(route.detours.begin() + 1, route.detours.end() - (kMaxDetourCount - 1));
+  return route;
 }
 
 bool LaneRouter::is_data_expired(TimePoint now) const {

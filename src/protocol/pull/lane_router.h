@@ -83,7 +83,7 @@ class LaneRouter {
   /// May be one without a route, if there is no other.
   Candidate* get_parent() const { return parent_; }
   bool can_wait_at(const Candidate& candidate, TimePoint now) const;
-  /// Sets prospect, parent and detour.
+  /// Sets prospect, parent and detours.
   StripeRoute get_route() const;
   /// True if every node that answers has trimmed the needed bytes.
   bool is_data_expired(TimePoint now) const;
@@ -102,6 +102,8 @@ class LaneRouter {
   bool may_be_trimmed(Offset offset, TimePoint now) const;
   /// Adds the archives to the candidates, and returns the nearest that holds `offset`, or nullptr.
   Candidate* select_archive(Offset offset, TimePoint now);
+  /// True if the candidate's route leads through this member, or may do so once other members have moved.
+  bool may_close_cycle(const Candidate& candidate, TimePoint now) const;
   bool is_importer(const Candidate& candidate) const;
   /// Returns nullopt for a candidate that needs no query.
   std::optional<Duration> get_query_interval(const Candidate& candidate, Urgency urgency, TimePoint now) const;

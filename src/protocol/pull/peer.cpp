@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kMinRetryInterval = 40ms;
 constexpr Duration kMaxRetryInterval = 4 * kRefreshInterval;
 /// The reply then fits into kMinPacketSize.
-constexpr size_t kMaxNeedsPerQuery = 8;
+constexpr size_t kMaxNeedsPerQuery = 4;
 
 }  // namespace
 
