@@ -14,8 +14,9 @@ constexpr uint64_t kRequestOverhead = 200;
 
 }  // namespace
 
-Cursor::Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, uint32_t index)
-    : context_(context), missing_(missing), site_pacers_(context.layout.get_stripe_count()) {
+Cursor::Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing,
+               std::span<Pacer> site_pacers, uint32_t index)
+    : context_(context), missing_(missing), site_pacers_(site_pacers) {
   for (StripeIndex stripe = 0; stripe < context.layout.get_stripe_count(); ++stripe)
     lanes_.emplace_back(context, peers, missing, index, stripe);
 }

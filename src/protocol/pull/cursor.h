@@ -22,7 +22,9 @@ struct CursorDemand {
 /// The lanes of all stripes at one position of the log. Compares them with each other, and applies the rate caps.
 class Cursor {
  public:
-  Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, uint32_t index);
+  /// `site_pacers` has one element for each stripe. All cursors share them.
+  Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, std::span<Pacer> site_pacers,
+         uint32_t index);
 
   /// Makes the next poll() review all requests.
   void request_review() { review_time_ = kInfinitePast; }
@@ -53,7 +55,7 @@ class Cursor {
   TimePoint review_time_ = kInfinitePast;
   TimePoint latest_review_time_ = kInfinitePast;
   Pacer pacer_;
-  std::vector<Pacer> site_pacers_;  ///< By stripe.
+  std::span<Pacer> site_pacers_;
 };
 
 }  // namespace treecast

@@ -57,7 +57,7 @@ void Lane::handle_corruption(TimePoint now) {
     const auto is_discarded = [&](Range range) { return !missing_.find_first(range).empty(); };
     if (std::ranges::none_of(candidate.delivered.get_ranges(), is_discarded)) continue;
     candidate.delivered.clear();
-    candidate.penalty_end = now + candidate.escalate_penalty(kFailurePenalty);
+    candidate.penalize(kFailurePenalty, now);
   }
 }
 
@@ -106,39 +106,33 @@ void Lane::review_stall(Candidate& supplier, TimePoint now) {
              !find_holder(needed_offset_, &supplier, now, [](const Candidate&) { return true; })) {
     return;
   }
-  penalize_supplier(supplier, "has stalled", supplier.escalate_penalty(kFailurePenalty), now);
+  penalize_supplier(supplier, "has stalled", kFailurePenalty, now);
 }
 
 void Lane::review_lag(Candidate* supplier, TimePoint now) {
-  const bool is_supplier_limited = supplier && supplier->route->limited_offset;
   const uint64_t lag_size = Range{needed_offset_, demand_.behind_end}.size();
-  // A single stripe is compared with its parent, so it cannot show that the parent is late.
-  const bool may_lag = lag_size > 0 || (is_supplier_limited && context_.layout.get_stripe_count() == 1);
-  if (!may_lag) return lag_.clear();
+  if (lag_size == 0) return lag_.clear();
   // The members of a host share its processors and its link, so none of them could do better.
   if (!lag_.check_lag(lag_size, now) || !supplier || supplier->get_distance() == Distance::kHost) return;
 
+  // A supplier that is late itself solves that problem for both.
   const Offset midpoint = needed_offset_ + Range{needed_offset_, demand_.overdue_end}.size() / 2;
-  if (lag_size == 0 || supplier->held.end < midpoint) {
-    // A supplier that is late itself solves that problem for both, unless it says that it cannot. Its link may be this
-    // member's too, so the penalty only lasts for a trial. A member that overtakes it then finds it behind.
-    if (is_supplier_limited && lag_.try_move(now)) penalize_supplier(*supplier, "is limited", kRefreshInterval, now);
-    return;
-  }
+  if (supplier->held.end < midpoint) return;
   // The supplier has had no time yet, or the member itself holds its requests back.
   if (now - supplier->request_time < kBehindDelay ||
       (demand_.is_capped && supplier->requested.count_values() < supplier->credit.get_size() / 2)) {
     return;
   }
   lag_.record_own_limit();
-  if (supplier->served_end >= midpoint || !lag_.try_move(now)) return;
-  penalize_supplier(*supplier, "is slow", supplier->escalate_penalty(kSlownessPenalty), now);
+  if (lag_.is_limited()) router_.resign(now);
+  if (supplier->served_end < midpoint && lag_.try_move(now))
+    penalize_supplier(*supplier, "is slow", kSlownessPenalty, now);
 }
 
-void Lane::penalize_supplier(Candidate& supplier, std::string_view cause, Duration penalty, TimePoint now) {
+void Lane::penalize_supplier(Candidate& supplier, std::string_view cause, Duration first_penalty, TimePoint now) {
   context_.write_log(LogLevel::kDebug, "{} {} at log offset {}", context_.get_name(supplier.peer.get_node()), cause,
                      needed_offset_);
-  supplier.penalty_end = now + penalty;
+  supplier.penalize(first_penalty, now);
   supplier.request_time = now;
 }
 

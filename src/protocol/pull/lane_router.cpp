@@ -10,6 +10,7 @@
 namespace treecast {
 namespace {
 
+constexpr Duration kMinResignation = 15s;
 constexpr Duration kMaxPenalty = 1min;
 constexpr Duration kMinQueryInterval = 100ms;
 /// In each round of a search, about this many of a stripe's first hosts query the sender.
@@ -19,8 +20,8 @@ constexpr size_t kMaxDetourCount = 4;
 
 }  // namespace
 
-Duration Candidate::escalate_penalty(Duration first_penalty) {
-  return compute_backoff(first_penalty, kMaxPenalty, penalty_count++);
+void Candidate::penalize(Duration first_penalty, TimePoint now) {
+  penalty_end = now + compute_backoff(first_penalty, kMaxPenalty, penalty_count++);
 }
 
 LaneRouter::LaneRouter(const TransferContext& context, PeerTable& peers, StripeIndex stripe)
@@ -169,8 +170,8 @@ void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint 
     if (candidate.get_distance() >= get_parent_distance() || state_ == State::kPending) continue;
     // Of two members that fetch across one link, the later one yields.
     const bool is_rival = parent_ && parent_->get_distance() > candidate.get_distance() && can_wait_at(*parent_, now);
-    const bool has_priority =
-        candidate.is_earlier || !(is_rival || (parent == planned && distance > candidate.get_distance()));
+    const bool has_priority = candidate.is_earlier || is_resigned_ ||
+                              !(is_rival || (parent == planned && distance > candidate.get_distance()));
     if (has_priority && can_wait_at(candidate, now)) parent = &candidate;
   }
   if (parent) {
@@ -192,6 +193,7 @@ void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
   if (std::exchange(urgency_, urgency) < Urgency::kOverdue && urgency >= Urgency::kOverdue) change_time_ = timer.now;
   const bool is_unchanged = std::exchange(needed_offset_, need.offset) == need.offset;
   idleness_.update(context_.is_stream() && urgency == Urgency::kIdle && is_unchanged, timer.now);
+  is_resigned_ &= timer.now < resignation_end_;
   select_parent(need.offset, urgency, timer.now);
   const bool is_searching = urgency == Urgency::kStarved || (state_ == State::kSearching && urgency != Urgency::kIdle);
   if (is_searching) add_candidates(CandidateKind::kNeighbour);
@@ -250,6 +252,15 @@ bool LaneRouter::draw_sender_query() const {
   return context_.environment.generate_random() % (index + 1) < kSenderQueryCount;
 }
 
+void LaneRouter::resign(TimePoint now) {
+  const Distance distance = candidates_.front().get_distance();
+  if (is_resigned_ || distance < Distance::kSite || !parent_ || parent_->get_distance() < distance) return;
+  context_.write_log(LogLevel::kDebug, "letting another member import stripe {}", stripe_);
+  is_resigned_ = true;
+  resignation_end_ = now + compute_backoff(kMinResignation, kMaxPenalty, resignation_count_++);
+  change_time_ = now;
+}
+
 Candidate* LaneRouter::find_alternative(const Candidate& slow, Offset offset, TimePoint now) {
   for (Candidate& candidate : candidates_) {
     if (candidate.kind != CandidateKind::kPredecessor) break;
@@ -264,6 +275,8 @@ StripeRoute LaneRouter::get_route() const {
   if (state_ == State::kSearching && !(parent_ && parent_->route->prospect == Prospect::kRouted))
     return {.prospect = Prospect::kUnrouted};
   if (parent_ == nullptr) return {.prospect = Prospect::kRouted};
+  if (is_resigned_ && parent_->get_distance() >= candidates_.front().get_distance())
+    return {.prospect = Prospect::kUnrouted};
   const MemberIndex parent = parent_->peer.get_node();
   StripeRoute route{.prospect = Prospect::kRouted, .parent = parent, .detours = parent_->route->detours};
   if (!parent_->is_earlier) route.detours.push_back(parent);

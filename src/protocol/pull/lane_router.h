@@ -45,8 +45,8 @@ struct Candidate {
   bool is_penalized(TimePoint now) const { return now < penalty_end; }
   /// Others are preferred.
   bool is_demoted(TimePoint now) const { return is_behind || is_penalized(now); }
-  /// Returns the duration of the next penalty.
-  Duration escalate_penalty(Duration first_penalty);
+  /// Each further penalty is twice as long.
+  void penalize(Duration first_penalty, TimePoint now);
 };
 
 /// How much a lane needs to know about its candidates.
@@ -74,6 +74,9 @@ class LaneRouter {
   Candidate* handle_holdings(MemberIndex node, const StripeHoldings& holdings, TimePoint now);
   /// Selects the parent, and sends the queries that are due.
   void poll(const Need& need, Urgency urgency, PollTimer& timer);
+  /// Lets another member of this one's rack or site import the stripe for a time, if this one does so by the plan.
+  /// Whether the shared link or this member's own is too slow, only one copy then crosses.
+  void resign(TimePoint now);
   /// Returns the first other predecessor, no farther than `slow`, that can supply `offset`, or nullptr.
   Candidate* find_alternative(const Candidate& slow, Offset offset, TimePoint now);
 
@@ -124,6 +127,9 @@ class LaneRouter {
   Urgency urgency_ = Urgency::kIdle;
   Offset needed_offset_ = 0;
   ConditionTimer idleness_;  ///< A stream has had no new byte for this lane.
+  bool is_resigned_ = false;
+  TimePoint resignation_end_ = kInfinitePast;
+  uint32_t resignation_count_ = 0;
   TimePoint sender_draw_time_ = kInfinitePast;
 };
 

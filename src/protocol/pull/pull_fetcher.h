@@ -89,6 +89,7 @@ class PullFetcher final : public FetchEngine {
   std::optional<NeighbourSurvey> survey_;  ///< Unset without --min-rate.
   std::optional<Puller> puller_;           ///< Unset if the member needs no data.
   std::span<const Offset> awaited_ends_;
+  TimePoint yield_end_ = kInfinitePast;  ///< Until then, the back-fill yields to relayed live bytes.
   uint32_t packet_size_ = kMaxPacketSize;
   std::optional<uint32_t> final_packet_size_;  ///< Outlasts a change of the parent.
   bool is_group_oversized_ = false;

@@ -9,7 +9,7 @@ Puller::Puller(const TransferContext& context, const Replica& replica, const Mis
       replica_(replica),
       missing_(missing),
       token_(context.generate_token()),
-      live_(context, peers_, missing, kLive),
+      live_(context, peers_, missing, site_pacers_, kLive),
       receptions_(context.layout.get_stripe_count(), GroupReception::kUnknown),
       corrupt_frame_count_(replica.get_status().corrupt_frame_count) {}
 
@@ -70,7 +70,7 @@ void Puller::poll(const CursorDemand& live, const CursorDemand& backfill, PollTi
   }
   live_.poll(live, timer);
   if (!backfill.window.empty()) {
-    if (!backfill_) backfill_.emplace(context_, peers_, missing_, kBackfill);
+    if (!backfill_) backfill_.emplace(context_, peers_, missing_, site_pacers_, kBackfill);
     backfill_->poll(backfill, timer);
   } else if (backfill_) {
     for (Lane& lane : backfill_->get_lanes()) lane.cancel_all_requests();

@@ -46,6 +46,7 @@ class Puller {
   const MissingBytes& missing_;
   const Token token_;
   PeerTable peers_;
+  std::array<Pacer, kMaxStripeCount> site_pacers_;
   Cursor live_;
   std::optional<Cursor> backfill_;
   std::vector<GroupReception> receptions_;  ///< By stripe.

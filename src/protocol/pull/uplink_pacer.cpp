@@ -10,9 +10,9 @@ namespace {
 
 constexpr Duration kSampleInterval = 100ms;
 constexpr uint64_t kMinSampleSize = 256 * kKiB;
-/// The capacity is the highest rate that two consecutive ones of these samples reach. A pause then does not lower it,
-/// nor does a shaper's burst raise it.
+/// The capacity is the highest mean of a few consecutive ones of these samples, so that a pause does not lower it.
 constexpr size_t kSampleCount = 16;
+constexpr size_t kAveragedCount = 3;
 /// A record's time on the uplink.
 constexpr Duration kRecordTime = 2ms;
 constexpr double kDrainShare = 0.85;
@@ -39,9 +39,6 @@ void UplinkPacer::add_sample(const Sample& sample, TimePoint now) {
 
   const bool has_reached_limit = state_ == State::kProbing || (!is_growing && now >= retry_time_);
   if (state_ != State::kDraining && congested_count_ >= 2 && has_reached_limit) {
-    capacity_ = kLowestRate;
-    for (size_t index = 1; index < rates_.size(); ++index)
-      capacity_ = std::max(capacity_, std::min(rates_[index - 1], rates_[index]));
     enter_state(State::kDraining, now);
   } else if (state_ == State::kDraining && !sample.is_congested) {
     failure_count_ = 0;
@@ -54,8 +51,21 @@ void UplinkPacer::add_sample(const Sample& sample, TimePoint now) {
     enter_state(State::kUnlimited, now);
   }
   if (state_ == State::kUnlimited) return;
+  if (state_ == State::kDraining) capacity_ = estimate_capacity();
   const double progress = to_seconds(now - state_time_) / to_seconds(kProbeDuration);
   rate_ = capacity_ * (state_ == State::kDraining ? kDrainShare : 1 - kMargin * (1 - progress * progress * progress));
+}
+
+Rate UplinkPacer::estimate_capacity() const {
+  const size_t count = std::min(rates_.size(), kAveragedCount);
+  uint64_t sum = 0;
+  uint64_t max_sum = 0;
+  for (size_t index = 0; index < rates_.size(); ++index) {
+    sum += rates_[index].bits_per_second;
+    if (index >= count) sum -= rates_[index - count].bits_per_second;
+    max_sum = std::max(max_sum, sum);
+  }
+  return std::max(Rate{max_sum / count}, kLowestRate);
 }
 
 void UplinkPacer::enter_state(State state, TimePoint now) {

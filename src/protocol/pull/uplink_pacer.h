@@ -36,6 +36,7 @@ class UplinkPacer {
     kProbing,   ///< Starts just below capacity_, and then leaves it.
   };
 
+  Rate estimate_capacity() const;
   void enter_state(State state, TimePoint now);
 
   State state_ = State::kUnlimited;
