@@ -25,10 +25,14 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
   Candidate* const candidate = router_.handle_holdings(node, holdings, now);
   if (candidate == nullptr) return;
   const StripeRoute& route = holdings.route;
-  candidate->is_behind =
-      route.position < demand_.behind_end || (route.is_backlogged && !demand_.is_backlogged) ||
-      route.limited_offset.value_or(kMaxOffset) + context_.layout.get_run_size() * context_.layout.get_stripe_count() <
-          needed_offset_;
+  const bool has_lower_offset = std::min(route.position, route.limited_offset.value_or(kMaxOffset)) +
+                                    context_.layout.get_run_size() * context_.layout.get_stripe_count() <
+                                needed_offset_;
+  // A single stripe's behind_end follows its parent, and not this member.
+  const bool has_lower_position =
+      route.position < demand_.behind_end && (context_.layout.get_stripe_count() > 1 || has_lower_offset);
+  candidate->is_behind = has_lower_position || (route.limited_offset && has_lower_offset) ||
+                         (route.is_backlogged && !demand_.is_backlogged);
 }
 
 void Lane::handle_delivery(MemberIndex node, Range range, Offset held_end, TimePoint now) {

@@ -257,6 +257,8 @@ void LaneRouter::resign(TimePoint now) {
   if (is_resigned_ || distance < Distance::kSite || !parent_ || parent_->get_distance() < distance) return;
   context_.write_log(LogLevel::kDebug, "letting another member import stripe {}", stripe_);
   is_resigned_ = true;
+  for (const MemberIndex child : context_.topology->plan.get_children(stripe_, context_.self))
+    add_candidate(child, CandidateKind::kPeer);
   resignation_end_ = now + compute_backoff(kMinResignation, kMaxPenalty, resignation_count_++);
   change_time_ = now;
 }

@@ -115,13 +115,12 @@ bool PullServer::is_full(MemberIndex origin, StripeIndex stripe, TimePoint now) 
 }
 
 Offset PullServer::find_served_end(MemberIndex origin, TimePoint now) const {
-  const Distance distance = std::min(compute_distance(context_, origin), Distance::kRemote);
   Offset served_end = 0;
   for (const PullClient& client : clients_) {
     const Offset end = client.get_served_end();
     if (end <= served_end || !client.is_fetching(context_.layout.get_stripe(end - 1), now)) continue;
     const MemberIndex member = *client.get_member();
-    if (member != origin && compute_distance(context_, member) >= distance) served_end = end;
+    if (member != origin && compute_distance(context_, member) > Distance::kHost) served_end = end;
   }
   return served_end;
 }
