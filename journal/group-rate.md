@@ -57,6 +57,7 @@ the first missing byte of most stripes. An answer stays true until the member ha
 
 An offer does not prove that the member's own link is the limit. A member at risk therefore tries the group again, and with one stripe another parent.
 Avoiding that parent for only 3 s failed: members returned to a narrow upload, and one of three seeds ejected a healthy member.
+The converse also ejected healthy members behind a rack's narrow link: they avoided the neighbour that offered the bytes. A member at risk now ends such penalties first.
 
 Joining a flooded link again failed twice with real processes. Unicast displaced a third of the group's packets, so the member left again. When it stayed instead, slow
 repairs filled its window within 3 s. While it loses packets after a retry, it now stops its back-fill, limits repairs to 15% of the group's rate, and has a larger window.

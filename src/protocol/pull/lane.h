@@ -56,6 +56,7 @@ class Lane {
   /// `assignment` comes from find_assignment(), and may have been shortened.
   void send_request(const Assignment& assignment, TimePoint now);
 
+  LaneRouter& get_router() { return router_; }
   const LaneRouter& get_router() const { return router_; }
   /// Sets all fields that concern the stripe alone.
   StripeRoute get_route() const;

@@ -354,6 +354,11 @@ void PullFetcher::try_other_sources(TimePoint now) {
     has_retried_group_ = true;
     trial_time_ = now;
   }
+  // A neighbour's offer proves nothing unless the member takes it.
+  if (is_offered_data_ && puller_->forgive_neighbours(now)) {
+    trial_time_ = now;
+    return;
+  }
   // A single lane has no other to be compared with, and the narrow link may be its parent's upload.
   const std::deque<Lane>& lanes = puller_->get_first_cursor().get_lanes();
   Candidate* const parent = lanes.front().get_router().get_parent();

@@ -96,6 +96,20 @@ void Puller::set_reception(StripeIndex stripe, GroupReception reception) {
   live_.request_review();
 }
 
+bool Puller::forgive_neighbours(TimePoint now) {
+  bool has_forgiven = false;
+  for (Lane& lane : (backfill_ ? *backfill_ : live_).get_lanes()) {
+    const Candidate* const parent = lane.get_router().get_parent();
+    if (parent && parent->get_distance() <= Distance::kRack) continue;
+    for (Candidate& candidate : lane.get_router().get_candidates()) {
+      if (candidate.get_distance() > Distance::kRack || !candidate.is_penalized(now)) continue;
+      candidate.penalty_end = now;
+      has_forgiven = true;
+    }
+  }
+  return has_forgiven;
+}
+
 void Puller::detect_discards(TimePoint now) {
   const ReplicaStatus& status = replica_.get_status();
   const uint64_t corrupt_count =

@@ -27,6 +27,9 @@ class Puller {
   /// Tells the stripe's parent what the group delivers.
   void set_reception(StripeIndex stripe, GroupReception reception);
 
+  /// Ends the penalties of the rack's members in the lanes whose parents are farther. Returns true if there was any.
+  bool forgive_neighbours(TimePoint now);
+
   const Cursor& get_live_cursor() const { return live_; }
   /// The cursor whose window has the first missing byte.
   const Cursor& get_first_cursor() const { return backfill_ ? *backfill_ : live_; }
