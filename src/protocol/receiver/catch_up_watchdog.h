@@ -15,7 +15,9 @@ class CatchUpWatchdog {
   bool poll(const Replica& replica, TimePoint now) {
     const ReplicaStatus& status = replica.get_status();
     const uint64_t progress = status.durable_end + replica.get_received().get_contiguous_end(0);
-    const bool is_stalled = std::exchange(progress_, progress) == progress && !status.published_digest;
+    // A publishable replica lacks no byte. Reopening it would start its wait for a majority again.
+    const bool is_complete = status.published_digest || status.is_publishable;
+    const bool is_stalled = std::exchange(progress_, progress) == progress && !is_complete;
     if (stall_.update(is_stalled, now) < timeout_) return false;
     stall_ = {};
     timeout_ *= 2;

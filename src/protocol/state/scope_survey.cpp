@@ -28,7 +28,7 @@ bool ScopeSurvey::poll(PollTimer& timer) {
   while (const std::optional<MemberIndex> index = poller_.take_due_member(timer)) {
     ScopeQuery query = query_;
     query.token += *index;
-    environment_.transport.send_message({.address = sample_[*index]->address, .channel = {.dscp = query.dscp}},
+    environment_.transport.send_message({.address = sample_[*index]->address, .channel = {.dscp = query_.dscp}},
                                         {std::move(query), 0, kSenderIndex});
   }
   return poller_.is_finished();
