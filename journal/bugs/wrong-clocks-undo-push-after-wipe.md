@@ -15,7 +15,8 @@
 - **Fix:** No rule on the clocks alone decides cases 1 and 2. The first version always took the median, so after a single wipe two slow members of three undid a push
   that 0.4.0 kept. A sender now keeps its own time, as 0.4.0 did, if a wipe may hide a command from it: a member is absent, another has an empty or incomplete
   record, and those with complete records are no majority. If no answer has a record, it assumes a first push and takes the median. `Vote::is_unconfirmed`
-  was not enough as the sign of a wipe, because it ends after 60 s, so the record also stores whether only that timeout has confirmed it. The price is case 2:
+  was not enough as the sign of a wipe, because it ends after 60 s, so the record also stores whether only that timeout has confirmed it.
+  A record that is rebuilt from the label bindings counts as incomplete too: a member that was killed before its first record failed the test in half of the runs. The price is case 2:
   one fast clock and two wipes, which 0.4.0 fails too. The fault finder exempts such runs. These measures were considered and not built:
   - Lowering the time only to the latest answer would make slow members matter less, but any one fast member would then disable the survey.
   - Discarding the generation of an unanswered run would fix case 3, but behind a one-way partition the members have received that run's

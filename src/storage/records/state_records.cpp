@@ -73,7 +73,8 @@ std::vector<DesiredState> StateRecords::load_all() {
     if (!states.contains(slot_name)) lost_slot_names.push_back(slot_name);
   }
   for (const std::string& name : file_system_.list_directory(data_directory_ / "bindings")) {
-    DesiredState bindings{.name = name};
+    // A wiped member stores its first bindings before its first record.
+    DesiredState bindings{.name = name, .may_lack_command = true};
     if (!is_valid_label(name) || !states.try_emplace(bindings.get_slot_name(), bindings).second) continue;
     for (const std::string& label : file_system_.list_directory(data_directory_ / "bindings" / name)) {
       const auto binding =
