@@ -54,10 +54,13 @@ void NeighbourSurvey::send_queries(Offset begin, TimePoint now) {
 
 bool NeighbourSurvey::handle_holdings(const Holdings& holdings, MemberIndex origin, TimePoint now) {
   if (holdings.token != token_) return false;
+  const Duration rate_window = context_.get_announcement().get_rate_window();
+  std::erase_if(failure_times_, [&](const auto& entry) { return now - entry.second > rate_window; });
   Scope& scope = scopes_[scopes_[0].members.contains(origin) ? 0 : 1];
   for (const StripeHoldings& entry : holdings.stripes) {
     const StripeIndex stripe = context_.layout.get_stripe(entry.need.offset);
-    if (entry.route.prospect == Prospect::kNone || stripe >= count_surveyed_stripes()) continue;
+    if (entry.route.prospect == Prospect::kNone) failure_times_[origin] = now;
+    if (failure_times_.contains(origin) || stripe >= count_surveyed_stripes()) continue;
     scope.reply_time = now;
     HeldRange& held = scope.held.at(stripe);
     if (entry.held_end >= held.offsets.end || now >= held.reply_time + kAnswerLifetime)

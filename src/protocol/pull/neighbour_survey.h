@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "protocol/pull/missing_bytes.h"
 #include "protocol/pull/peer.h"
@@ -49,6 +50,8 @@ class NeighbourSurvey {
   const MissingBytes& missing_;
   const Token token_;
   std::array<Scope, 2> scopes_;  ///< The rack and the site.
+  /// A member whose storage has failed retries it, and meanwhile answers as if it were level.
+  std::map<MemberIndex, TimePoint> failure_times_;
   TimePoint query_time_ = kInfinitePast;
 };
 
