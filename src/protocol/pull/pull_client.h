@@ -36,8 +36,10 @@ class PullClient {
   Offset predict_next_request(TimePoint now) const;
   /// One past the highest offset that the member has requested.
   Offset get_requested_end() const { return requested_end_; }
-  /// The end of the latest payload.
-  Offset get_served_end() const { return served_end_; }
+  /// The end of the latest payload, or the first pending offset if that is lower.
+  Offset get_served_end() const {
+    return pending_.empty() ? served_end_ : std::min(served_end_, pending_.get_ranges().front().begin);
+  }
 
  private:
   /// Returns false for an invalid request.

@@ -241,7 +241,9 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   }
   // By relay, the live bytes need every member's upload, and others wait for this member's stripes.
   if (group_stripes == 0 && !backfill.window.empty() && context_.is_active() &&
-      context_.reuse_map.count_transmitted({puller_->get_live_cursor().find_position(), context_.sender.sent_end}) > 0)
+      (timer.now < start_time_ + kOverdueDelay ||
+       context_.reuse_map.count_transmitted({puller_->get_live_cursor().find_position(), context_.sender.sent_end}) >
+           0))
     yield_end_ = timer.now + kRefreshInterval;
   if (timer.now < yield_end_)
     backfill.max_rate = std::min(

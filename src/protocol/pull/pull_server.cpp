@@ -114,13 +114,14 @@ bool PullServer::is_full(MemberIndex origin, StripeIndex stripe, TimePoint now) 
   return served_count > std::max({planned_count, plan.get_stripe_count(), 2U});
 }
 
-Offset PullServer::find_served_end(MemberIndex origin, TimePoint now) const {
+Offset PullServer::find_served_end(MemberIndex origin, StripeIndex stripe, TimePoint now) const {
   Offset served_end = 0;
   for (const PullClient& client : clients_) {
-    const Offset end = client.get_served_end();
-    if (end <= served_end || !client.is_fetching(context_.layout.get_stripe(end - 1), now)) continue;
-    const MemberIndex member = *client.get_member();
-    if (member != origin && compute_distance(context_, member) > Distance::kHost) served_end = end;
+    // The sender has one client in each stripe.
+    const bool is_witness = client.is_fetching(stripe, now) || (context_.self == kSenderIndex && client.get_member());
+    if (is_witness && client.get_member() != origin &&
+        compute_distance(context_, *client.get_member()) > Distance::kHost)
+      served_end = std::max(served_end, client.get_served_end());
   }
   return served_end;
 }
@@ -164,7 +165,7 @@ StripeHoldings PullServer::build_holdings(const Need& need, Offset reuse_end, Me
   if (context_.self == kSenderIndex && !is_client && other_count >= kMaxSenderClientsPerStripe) holdings.route = {};
   if (holdings.route.prospect != Prospect::kNone)
     holdings.held_end = log.find_held_end(context_, need.offset, reuse_end);
-  holdings.served_end = find_served_end(origin, now);
+  holdings.served_end = find_served_end(origin, stripe, now);
   holdings.is_full = is_full(origin, stripe, now);
   return holdings;
 }

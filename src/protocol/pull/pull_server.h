@@ -40,7 +40,7 @@ class PullServer {
   void sample_uplink(TimePoint now);
   /// See StripeHoldings.
   bool is_full(MemberIndex origin, StripeIndex stripe, TimePoint now) const;
-  Offset find_served_end(MemberIndex origin, TimePoint now) const;
+  Offset find_served_end(MemberIndex origin, StripeIndex stripe, TimePoint now) const;
   void answer_query(const HoldingsQuery& query, MemberIndex origin, const ServedLog& log, TimePoint now) const;
   StripeHoldings build_holdings(const Need& need, Offset reuse_end, MemberIndex origin, const ServedLog& log,
                                 TimePoint now) const;
