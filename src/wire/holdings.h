@@ -61,10 +61,11 @@ struct StripeRoute {
   std::vector<uint64_t> detours;
   /// The node's first missing offset, if its own path is too slow for the stripe.
   std::optional<Offset> limited_offset;
-  bool is_stalled = false;  ///< The node receives nothing of the stripe, and is going to replace its own parent.
+  bool is_stalled = false;   ///< The node receives nothing of the stripe, and is going to replace its own parent.
+  bool is_in_group = false;  ///< The group reaches the node, and so takes its part of the site's cap.
 
   void visit_fields(auto& visit) {
-    visit(prospect, position, is_backlogged, parent, detours, limited_offset, is_stalled);
+    visit(prospect, position, is_backlogged, parent, detours, limited_offset, is_stalled, is_in_group);
   }
 };
 
@@ -74,7 +75,7 @@ struct StripeHoldings {
   StripeRoute route;
   /// Members that already fetch the stripe from this node, and are nearer to the querying member than this node is.
   std::vector<uint64_t> importers;
-  /// How far the node has served any *witness*: another member that is as far from it as the querying one.
+  /// How far the node has served any *witness*: another member, on another host, that fetches the stripe from it.
   Offset served_end = 0;
   bool is_full = false;  ///< The node already serves more stripes to other hosts than its share.
 

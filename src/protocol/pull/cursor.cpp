@@ -76,7 +76,8 @@ Offset Cursor::find_median_offset(bool merges_parents) const {
 void Cursor::update_overdue_end(Offset known_end, TimePoint now) {
   Offset position = find_position();
   // One stripe has no others to compare with.
-  if (const Candidate* parent = lanes_.front().get_router().get_parent(); parent && lanes_.size() == 1)
+  if (const Candidate* parent = lanes_.front().get_router().get_parent();
+      parent && lanes_.size() == 1 && parent->held.contains(position))
     position = std::max(position, parent->held.end);
   // Stripes that advance side by side are out of step by one block of each, unless they have all that exists.
   const uint64_t cycle_size = context_.layout.get_run_size() * lanes_.size();

@@ -41,6 +41,7 @@ void Lane::handle_delivery(MemberIndex node, Range range, Offset held_end, TimeP
   for (const Range part : candidate->requested.get_ranges()) requested_.erase(part.intersect(range));
   candidate->requested.erase(range);
   candidate->delivered.insert(range);
+  delivery_time_ = now;
   candidate->credit.record_delivery(range.size(), candidate->peer.get_round_trip_time(), now);
   const bool continues_held = candidate->held.begin <= range.begin && range.begin <= candidate->held.end;
   candidate->held = {continues_held ? candidate->held.begin : range.begin, held_end};
@@ -70,7 +71,7 @@ void Lane::review_requests(PollTimer& timer) {
       std::exchange(needed_offset_, missing_.find_first(stripe_, demand_.window.begin).begin);
   if (needed_offset_ != previous_offset) stall_ = {};
   const Urgency urgency = assess_urgency(timer.now);
-  is_stalled_ = stall_.get_duration(timer.now) >= kDeliveryTimeout;
+  is_stalled_ = std::min(stall_.get_duration(timer.now), timer.now - delivery_time_) >= kDeliveryTimeout;
   Candidate* const supplier = find_late_supplier();
   if (supplier && urgency >= Urgency::kOverdue) review_stall(*supplier, timer.now);
   review_lag(supplier, timer.now);
@@ -120,8 +121,8 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
   if (!lag_.check_lag(lag_size, now) || !supplier || supplier->get_distance() == Distance::kHost) return;
 
   // A supplier that is late itself solves that problem for both.
-  const Offset midpoint = needed_offset_ + Range{needed_offset_, demand_.overdue_end}.size() / 2;
-  if (supplier->held.end < midpoint) return;
+  const uint64_t held_size = Range{needed_offset_, std::min(supplier->held.end, demand_.overdue_end)}.size();
+  if (!supplier->holds(needed_offset_, now) || held_size < lag_size / 4) return;
   // The supplier has had no time yet, or the member itself holds its requests back.
   if (now - supplier->request_time < kBehindDelay ||
       (demand_.is_capped && supplier->requested.count_values() < supplier->credit.get_size() / 2)) {
@@ -129,7 +130,7 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
   }
   lag_.record_own_limit();
   if (lag_.is_limited()) router_.resign(now);
-  if (supplier->served_end < midpoint && lag_.try_move(now))
+  if (supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now))
     penalize_supplier(*supplier, "is slow", kSlownessPenalty, now);
 }
 

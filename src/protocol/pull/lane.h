@@ -94,6 +94,7 @@ class Lane {
   Offset next_offset_ = 0;   ///< The stripe has no missing byte below this that is not requested.
   bool is_blocked_ = false;  ///< Nobody can take the range at next_offset_.
   ConditionTimer stall_;
+  TimePoint delivery_time_ = kInfinitePast;
   bool is_stalled_ = false;  ///< See StripeRoute.
   LagMonitor lag_;
 };

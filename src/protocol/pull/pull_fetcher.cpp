@@ -90,6 +90,7 @@ StripeRoute PullFetcher::get_route(Offset offset, Offset reuse_end) const {
   const Cursor& cursor = puller_->find_cursor(offset);
   StripeRoute route = cursor.get_lanes()[context_.layout.get_stripe(offset)].get_route();
   route.position = cursor.find_position();
+  route.is_in_group = get_group_stripes() != 0;
   route.is_backlogged = backlog_.get_duration(sample_time_) >= kOverdueDelay;
   return route;
 }
@@ -195,9 +196,11 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   const bool is_new = announcement.group.kind != GroupKind::kNone && context_.is_active() &&
                       timer.now < start_time_ + kRefreshInterval &&
                       (context_.sender.tick == 0 || group_.is_joining(timer.now));
-  const Rate site_group_rate = is_new                                ? announcement.max_site_rate
-                               : is_lagging() && has_child_in_group_ ? context_.sender.rate
-                                                                     : group_rate;
+  const Rate site_group_rate =
+      is_new ? announcement.max_site_rate
+      : is_lagging() && announcement.max_site_rate < kUnlimitedRate && is_site_in_group(timer.now)
+          ? context_.sender.rate
+          : group_rate;
   // The caps count whole IP packets, and requests count payload.
   const uint32_t packet_size = std::min(announcement.max_packet_size, final_packet_size_.value_or(kMaxPacketSize));
   const double payload_share =
@@ -254,6 +257,16 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
     backfill.max_rate = std::min(backfill.max_rate, kLowestRate);
   }
   puller_->poll(live, backfill, timer);
+}
+
+bool PullFetcher::is_site_in_group(TimePoint now) const {
+  const auto is_in_group = [&](const Candidate& candidate) {
+    return candidate.get_distance() <= Distance::kSite && candidate.route && candidate.route->is_in_group &&
+           now - candidate.reply_time < 2 * kRefreshInterval;
+  };
+  return has_child_in_group_ || std::ranges::any_of(puller_->get_live_cursor().get_lanes(), [&](const Lane& lane) {
+           return std::ranges::any_of(lane.get_router().get_candidates(), is_in_group);
+         });
 }
 
 bool PullFetcher::needs_data() const {

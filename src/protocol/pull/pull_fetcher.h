@@ -66,6 +66,8 @@ class PullFetcher final : public FetchEngine {
   void count_arrival(Range offsets, uint64_t new_size);
   void handle_payload(Offset offset, const Payload& payload);
   uint32_t get_group_stripes() const;
+  /// True if another member of this site is known to receive the group.
+  bool is_site_in_group(TimePoint now) const;
   Offset get_known_end(TimePoint now) const;
   /// The end of the sender's data, which a new member learns from its sources before any heartbeat arrives.
   Offset estimate_sent_end(TimePoint now) const;
