@@ -35,8 +35,8 @@ CommandProcess::CommandProcess(Node& node, World& world, Machine& machine, Comma
                                        .start_time = start_time_}),
       transfer_(open_transfer(source_path)),
       wall_time_us_(machine.get_wall_time()),
-      clock_survey_(node.get_environment(), quorum_.get_whole_roster(), quorum_.get_state().name, 0, start_time_,
-                    wall_time_us_, [](const Address&) { return false; }) {}
+      clock_survey_(node.get_environment(), quorum_.get_whole_roster(), 0, start_time_, wall_time_us_,
+                    [](const Address&) { return false; }) {}
 
 void CommandProcess::handle_message(const Message& message, const Address& source_address, TimePoint now) {
   if (!operation_) return clock_survey_.handle_message(message, now);

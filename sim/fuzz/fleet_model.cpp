@@ -23,13 +23,6 @@ size_t FleetModel::start_command(const Command& command, NodeSet reachable_nodes
   runs_.push_back({command, reachable_nodes & command.roster, {command.roster}, quorum_loss_count_});
   runs_.back().host = host;
   for (const Member& member : members_) runs_.back().stored_generations.push_back(member.stored_generation);
-  NodeSet complete_nodes = runs_.back().reachable_nodes;
-  for (size_t node = 0; node < members_.size(); ++node) {
-    if (members_[node].wipe_index > 0 || members_[node].stored_generation == 0) complete_nodes.reset(node);
-  }
-  runs_.back().may_keep_clock = runs_.size() > 1 && runs_.back().reachable_nodes != command.roster &&
-                                complete_nodes != runs_.back().reachable_nodes &&
-                                2 * complete_nodes.count() <= command.roster.count();
   quorum_loss_count_ += command.forces_roster;
   return runs_.size() - 1;
 }
@@ -200,8 +193,7 @@ bool FleetModel::must_know(size_t index, size_t earlier_index) const {
 }
 
 std::optional<Duration> FleetModel::Run::find_clock_offset() const {
-  if (host.clock_offset > host.member_clock_offset && (reachable_nodes.count() < 2 || may_keep_clock))
-    return std::nullopt;
+  if (host.clock_offset > host.member_clock_offset && reachable_nodes.count() < 2) return std::nullopt;
   return std::min(host.clock_offset, host.member_clock_offset);
 }
 

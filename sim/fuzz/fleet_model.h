@@ -75,7 +75,6 @@ class FleetModel {
     SenderHost host;
     std::vector<uint64_t> stored_generations;  ///< By node, at the start.
     uint64_t wiped_generation = 0;             ///< The highest one that a wipe has erased since the start.
-    bool may_keep_clock = false;               ///< See ClockSurvey::may_have_hidden_command().
     /// The earlier deliveries for which is_outranked() is true.
     IndexSet outranking_indexes;
 

@@ -121,7 +121,6 @@ struct DesiredState {
   std::vector<Signed<RevocationProposal>> revocation_proposals;  ///< Until their label is revoked.
   std::vector<Signed<EjectionList>> ejection_lists;  ///< The latest, until the next fleet-wide verdict or retirement.
   std::vector<Signed<LeaderEjections>> leader_ejections;  ///< The latest.
-  bool may_lack_command = false;  ///< Set only in a member's stored copy; see RecordHistory::kIncomplete.
 
   /// Returns the entries that `announcement` implies, which may be none.
   static DesiredState from_announcement(const Signed<Announcement>& announcement);
@@ -157,7 +156,7 @@ struct DesiredState {
 
   void visit_fields(auto& visit) {
     visit(kind, name, announcements, decisions, labels, cancellations, is_unconfirmed, untrusted_records, fleet_labels,
-          revocation_proposals, ejection_lists, leader_ejections, may_lack_command);
+          revocation_proposals, ejection_lists, leader_ejections);
   }
 };
 

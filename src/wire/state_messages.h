@@ -86,26 +86,15 @@ struct MajorityReply {
 struct ClockQuery {
   uint64_t token = 0;
   uint8_t dscp = 0;  ///< For the reply.
-  std::string dataset_name;
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, dscp, dataset_name); }
-};
-
-/// Whether a member's record of a dataset has every command that the member has ever confirmed.
-enum class RecordHistory : uint8_t {
-  kEmpty,  ///< The member was wiped, or no command has reached it.
-  /// It started without a record, and has since heard neither a sender's commit nor a majority that kept its records.
-  kIncomplete,
-  kComplete,
-  kMaxValue = kComplete
+  void visit_fields(auto& visit) { visit(Fixed{token}, dscp); }
 };
 
 struct ClockReply {
   uint64_t token = 0;
   uint64_t wall_time_us = 0;  ///< Since the Unix epoch.
-  RecordHistory history = RecordHistory::kEmpty;
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, wall_time_us, history); }
+  void visit_fields(auto& visit) { visit(Fixed{token}, wall_time_us); }
 };
 
 /// Sender to a member. Asks whether its key file excludes `name` from the scope of `signing_key`.

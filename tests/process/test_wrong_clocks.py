@@ -115,35 +115,14 @@ def test_sender_with_a_wrong_clock_does_not_undo_a_later_push(
         assert label == "v3"
 
 
-@pytest.mark.parametrize(
-    "member_count, slow_count, has_caught_up",
-    [(3, 1, False), (3, 2, False), (5, 3, False), pytest.param(3, 2, True, marks=pytest.mark.slow)],
-)
-def test_members_with_slow_clocks_do_not_let_a_push_undo_a_later_one(
-    start_cluster, system_call_faults, member_count, slow_count, has_caught_up
-):
-    cluster = start_cluster(member_count, data_path=DataPath.LOOPBACK)
-    _, wiped, uninformed = split_receivers(cluster)
+@pytest.mark.parametrize("slow_count", [1, pytest.param(2, marks=UNDECIDABLE_CLOCKS)])
+def test_members_with_slow_clocks_do_not_let_a_push_undo_a_later_one(start_cluster, system_call_faults, slow_count):
+    cluster = start_cluster(3, data_path=DataPath.LOOPBACK)
     send_version(cluster, 1, "state", build_clock_wrapper("-1d", system_call_faults), expected_exit_code=0)
-    kill_receivers(uninformed)
+    cluster.receivers[2].kill()
     send_version(cluster, 2, "other")
     hide_second_version(cluster)
-    if has_caught_up:  # After 60 s, the wiped member counts itself towards a majority.
-        wait_until(lambda: list_current_labels([wiped]) == ["v1"], "the wiped member has published v1", 120)
     restart_receivers(cluster.receivers[-slow_count:], build_clock_wrapper("-120", system_call_faults))
-
-    assert send_third_version_and_converge(cluster) == "v3"
-
-
-@UNDECIDABLE_CLOCKS
-def test_fast_sender_between_two_wipes_does_not_undo_a_later_push(start_cluster, system_call_faults):
-    cluster = start_cluster(3, data_path=DataPath.LOOPBACK)
-    _, wiped, uninformed = split_receivers(cluster)
-    push_versions(cluster, 1)
-    kill_receivers(uninformed)
-    wipe_receivers(cluster, [wiped])
-    send_version(cluster, 2, "fast", build_fast_clock_wrapper(system_call_faults))
-    hide_second_version(cluster)
 
     label = send_third_version_and_converge(cluster)
 

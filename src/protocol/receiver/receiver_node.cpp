@@ -28,10 +28,8 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   if (const auto* query = std::get_if<LeaderQuery>(&message.body))
     return answer_leader_query(*query, source_address, now);
   if (const auto* query = std::get_if<ClockQuery>(&message.body)) {
-    const TransferSlot* slot = find_slot(TransferKind::kDataset, query->dataset_name);
-    const RecordHistory history = slot ? slot->get_follower().get_history() : RecordHistory::kEmpty;
     return context_.environment.transport.send_message({.address = source_address, .channel = {.dscp = query->dscp}},
-                                                       {ClockReply{query->token, get_wall_time_us_(), history}});
+                                                       {ClockReply{query->token, get_wall_time_us_()}});
   }
   if (const auto* query = std::get_if<ScopeQuery>(&message.body)) {
     return context_.environment.transport.send_message(

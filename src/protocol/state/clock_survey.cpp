@@ -13,14 +13,9 @@ constexpr uint64_t kToleranceUs = 100'000;
 
 }  // namespace
 
-ClockSurvey::ClockSurvey(Environment& environment, const Roster& roster, std::string dataset_name, uint8_t dscp,
-                         TimePoint start_time, uint64_t wall_time_us,
-                         const std::function<bool(const Address&)>& is_local_address)
-    : environment_(environment),
-      dataset_name_(std::move(dataset_name)),
-      dscp_(dscp),
-      start_time_(start_time),
-      wall_time_us_(wall_time_us) {
+ClockSurvey::ClockSurvey(Environment& environment, const Roster& roster, uint8_t dscp, TimePoint start_time,
+                         uint64_t wall_time_us, const std::function<bool(const Address&)>& is_local_address)
+    : environment_(environment), dscp_(dscp), start_time_(start_time), wall_time_us_(wall_time_us) {
   for (const Member* member : select_even_sample(roster)) {
     if (is_local_address(member->address)) local_indexes_.insert(sample_.size());
     sample_.push_back(member->address);
@@ -34,7 +29,6 @@ void ClockSurvey::handle_message(const Message& message, TimePoint /*now*/) {
   const uint64_t number = reply->token - base_token_;
   if (number >= round_times_.size() * sample_.size()) return;
   const auto elapsed_us = static_cast<uint64_t>((round_times_[number / sample_.size()] - start_time_) / 1us);
-  if (!start_times_us_.contains(number % sample_.size())) histories_.insert(reply->history);
   // A generation floor of zero has another meaning.
   start_times_us_.try_emplace(number % sample_.size(), std::max(reply->wall_time_us, elapsed_us + 1) - elapsed_us);
 }
@@ -43,8 +37,7 @@ bool ClockSurvey::poll(PollTimer& timer) {
   // A single answer cannot outvote the sender's clock.
   if (sample_.size() < 2) return true;
   const bool has_majority = 2 * start_times_us_.size() > sample_.size();
-  const uint64_t max_time_us = may_have_hidden_command() ? wall_time_us_ : compute_median_us(wall_time_us_);
-  if (has_majority && max_time_us - compute_median_us(0) <= kToleranceUs) return true;
+  if (has_majority && compute_median_us(wall_time_us_) - compute_median_us(0) <= kToleranceUs) return true;
   if (!timer.renew_if_due(next_round_time_, kRetransmissionInterval)) return false;
   if (round_times_.size() == kMaxRoundCount) return true;
   const uint64_t first_token = base_token_ + round_times_.size() * sample_.size();
@@ -52,17 +45,9 @@ bool ClockSurvey::poll(PollTimer& timer) {
   for (size_t index = 0; index < sample_.size(); ++index) {
     if (start_times_us_.contains(index)) continue;
     environment_.transport.send_message({.address = sample_[index], .channel = {.dscp = dscp_}},
-                                        {ClockQuery{first_token + index, dscp_, dataset_name_}, 0, kSenderIndex});
+                                        {ClockQuery{first_token + index, dscp_}, 0, kSenderIndex});
   }
   return false;
-}
-
-bool ClockSurvey::may_have_hidden_command() const {
-  const size_t answer_count = histories_.size();
-  const size_t complete_count = histories_.count(RecordHistory::kComplete);
-  const bool is_first_command = histories_.count(RecordHistory::kEmpty) == answer_count;
-  const bool has_wiped_member = complete_count < answer_count && !is_first_command;
-  return has_wiped_member && answer_count < sample_.size() && 2 * complete_count <= sample_.size();
 }
 
 uint64_t ClockSurvey::compute_median_us(std::optional<uint64_t> missing_time_us) const {

@@ -16,28 +16,22 @@ class ClockSurvey {
  public:
   /// The sender's wall clock showed `wall_time_us` at `start_time`, which is in the past. `is_local_address` is true
   /// for the addresses of the sender's host.
-  ClockSurvey(Environment& environment, const Roster& roster, std::string dataset_name, uint8_t dscp,
-              TimePoint start_time, uint64_t wall_time_us, const std::function<bool(const Address&)>& is_local_address);
+  ClockSurvey(Environment& environment, const Roster& roster, uint8_t dscp, TimePoint start_time, uint64_t wall_time_us,
+              const std::function<bool(const Address&)>& is_local_address);
 
   void handle_message(const Message& message, TimePoint now);
   /// Returns true once a majority of the asked members has answered and the others can hardly change the result, or
   /// the timeout has passed.
   bool poll(PollTimer& timer);
   /// Returns the wall time at `start_time` by the median of the answers and the sender's clock, unless the sender's is
-  /// earlier. Clocks that agree never lower it, and neither does one slow clock, nor any if may_have_hidden_command().
-  uint64_t compute_start_time_us() const {
-    return may_have_hidden_command() ? wall_time_us_ : compute_median_us(std::nullopt);
-  }
+  /// earlier. Clocks that agree never lower it, and neither does one slow clock.
+  uint64_t compute_start_time_us() const { return compute_median_us(std::nullopt); }
 
  private:
-  /// True if a wipe may have left an earlier command with only the members that have not answered. This run must
-  /// exceed that command's generation without having read it, which a lowered time could prevent.
-  bool may_have_hidden_command() const;
   /// Like compute_start_time_us(), but counts `missing_time_us`, if set, for each member that has not answered.
   uint64_t compute_median_us(std::optional<uint64_t> missing_time_us) const;
 
   Environment& environment_;
-  const std::string dataset_name_;
   const uint8_t dscp_;
   const TimePoint start_time_;
   const uint64_t wall_time_us_;
@@ -48,7 +42,6 @@ class ClockSurvey {
   std::vector<TimePoint> round_times_;
   TimePoint next_round_time_ = kInfinitePast;
   std::map<size_t, uint64_t> start_times_us_;  ///< By index in sample_. Upper bounds, on each member's clock.
-  std::multiset<RecordHistory> histories_;     ///< One for each member that has answered.
 };
 
 /// Returns the floor for the generation of a run whose start time a survey has lowered from `wall_time_us` to

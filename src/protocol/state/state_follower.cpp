@@ -47,7 +47,6 @@ ReadRoster get_read_roster(const TransferContext& transfer) {
 StateFollower::StateFollower(const Inputs& inputs, DesiredState stored)
     : inputs_(inputs),
       untrusted_records_(std::exchange(stored.untrusted_records, {})),
-      may_lack_command_(std::exchange(stored.may_lack_command, false)),
       copy_(inputs.environment, {}),
       unverified_(inputs.environment, {}),
       reader_({inputs.environment, copy_, unverified_},
@@ -139,21 +138,13 @@ bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& tim
   if (!refresh_->poll(timer, is_usable, request_offer)) return false;
   std::optional<ReadRoster> roster = find_refresh_roster();
   if (!roster && transfer) roster = get_read_roster(*transfer);
-  const bool has_confirmed_majority = !roster || reader_.poll_own_read(*roster, /*counts_unconfirmed=*/false, timer);
-  if (!has_confirmed_majority && !(timer.is_due(refresh_start_time_ + kUnconfirmedTimeout) &&
-                                   reader_.poll_own_read(*roster, /*counts_unconfirmed=*/true, timer))) {
+  if (roster && !reader_.poll_own_read(*roster, /*counts_unconfirmed=*/false, timer) &&
+      !(timer.is_due(refresh_start_time_ + kUnconfirmedTimeout) &&
+        reader_.poll_own_read(*roster, /*counts_unconfirmed=*/true, timer))) {
     return false;
   }
-  if (std::exchange(copy_.is_unconfirmed, false)) {
-    may_lack_command_ = !has_confirmed_majority;
-    request_save();
-  }
+  confirm_record();
   return !is_loading_ && !has_changed_ && !needs_save_ && !is_saving_;
-}
-
-RecordHistory StateFollower::get_history() const {
-  if (get_state().empty()) return RecordHistory::kEmpty;
-  return copy_.is_unconfirmed || may_lack_command_ ? RecordHistory::kIncomplete : RecordHistory::kComplete;
 }
 
 void StateFollower::stop_refresh() {
@@ -228,7 +219,6 @@ void StateFollower::save_state(VersionGoal goal) {
   const ObjectReference reference = copy_.get_reference();
   DesiredState state = get_state();
   state.is_unconfirmed = copy_.is_unconfirmed;
-  state.may_lack_command = may_lack_command_;
   is_saving_ = true;
   goal.namesakes = inputs_.name.get_namesakes();
   state.untrusted_records = untrusted_records_;
@@ -238,7 +228,6 @@ void StateFollower::save_state(VersionGoal goal) {
         if (const auto recovered = std::exchange(versions.recovered_state, std::nullopt)) {
           copy_.merge(*recovered);
           copy_.is_unconfirmed &= recovered->is_unconfirmed;
-          may_lack_command_ |= recovered->may_lack_command;
           remove_untrusted_entries();
         } else if (!versions.error) {
           if (!versions.has_unreadable_record) applied_labels_ = labels;

@@ -59,12 +59,10 @@ class StateFollower {
   void stop_refresh();
   /// True while Vote::is_unconfirmed is set, and a refresh in the recorded roster could clear it.
   bool needs_confirmation() const { return copy_.is_unconfirmed && find_refresh_roster().has_value(); }
-  /// Call it for a running sender's commit. Clears Vote::is_unconfirmed.
+  /// Clears Vote::is_unconfirmed.
   void confirm_record() {
-    if (copy_.is_unconfirmed || may_lack_command_) request_save();
-    copy_.is_unconfirmed = may_lack_command_ = false;
+    if (std::exchange(copy_.is_unconfirmed, false)) request_save();
   }
-  RecordHistory get_history() const;
 
   const DesiredState& get_state() const { return copy_.get_state(); }
   bool has_roster(const ObjectReference& roster) const;
@@ -113,7 +111,6 @@ class StateFollower {
 
   const Inputs inputs_;
   std::vector<Bytes> untrusted_records_;  ///< See DesiredState.
-  bool may_lack_command_;                 ///< The majority that confirmed the record included members without one.
   DesiredState untrusted_entries_;        ///< The union of those.
   StateCopy copy_;
   StateCopy unverified_;  ///< The rejected entries of the merged records. See ReadResult.

@@ -141,7 +141,7 @@ uint64_t SendRun::find_generation_floor() {
   const auto is_local = [&](const Address& address) {
     return is_loopback_address(address) || interfaces.find_by_address(address) != nullptr;
   };
-  ClockSurvey survey(runtime_.get_environment(), configuration_.whole_topology->roster, quorum_.get_state().name,
+  ClockSurvey survey(runtime_.get_environment(), configuration_.whole_topology->roster,
                      configuration_.announcement.dscp, start_time_, wall_time_us, is_local);
   exchange_.run_session(survey);
   const uint64_t start_time_us = survey.compute_start_time_us();

@@ -74,7 +74,7 @@ std::vector<DesiredState> StateRecords::load_all() {
   }
   for (const std::string& name : file_system_.list_directory(data_directory_ / "bindings")) {
     // A wiped member stores its first bindings before its first record.
-    DesiredState bindings{.name = name, .may_lack_command = true};
+    DesiredState bindings{.name = name, .is_unconfirmed = true};
     if (!is_valid_label(name) || !states.try_emplace(bindings.get_slot_name(), bindings).second) continue;
     for (const std::string& label : file_system_.list_directory(data_directory_ / "bindings" / name)) {
       const auto binding =

@@ -25,15 +25,14 @@ struct QueryRecorder final : Transport {
 /// Returns by how much the survey lowers the start time. `offsets` has each member's lead over the sender's clock, or
 /// nullopt if the member is down. The first round is lost. Of up to five members, one answers in each later round.
 /// If `is_sender_a_member`, the first member is on the sender's host.
-Duration compute_correction(const std::vector<std::optional<Duration>>& offsets, bool is_sender_a_member = false,
-                            const std::vector<RecordHistory>& histories = {}) {
+Duration compute_correction(const std::vector<std::optional<Duration>>& offsets, bool is_sender_a_member = false) {
   std::vector<RosterRow> rows;
   for (size_t index = 0; index < offsets.size(); ++index)
     rows.push_back({std::to_string(index), {.port = static_cast<uint16_t>(index + 1)}});
   QueryRecorder transport;
   Environment environment{transport, [] { return uint64_t{77}; }};
   const TimePoint start_time = TimePoint() + 1h;
-  ClockSurvey survey(environment, build_roster(std::move(rows)), "reference", 0, start_time, kWallTimeUs,
+  ClockSurvey survey(environment, build_roster(std::move(rows)), 0, start_time, kWallTimeUs,
                      [&](const Address& address) { return is_sender_a_member && address.port == 1; });
   for (TimePoint now = start_time + 5s;; now += 100ms) {
     PollTimer timer(now);
@@ -41,8 +40,7 @@ Duration compute_correction(const std::vector<std::optional<Duration>>& offsets,
     for (const auto& [port, query] : std::exchange(transport.queries, {})) {
       const std::optional<Duration> offset = offsets[port - 1];
       if (!offset || now == start_time + 5s) continue;
-      survey.handle_message({ClockReply{query.token, kWallTimeUs + (now + kQueryDelay + *offset - start_time) / 1us,
-                                        histories.empty() ? RecordHistory::kComplete : histories.at(port - 1)}},
+      survey.handle_message({ClockReply{query.token, kWallTimeUs + (now + kQueryDelay + *offset - start_time) / 1us}},
                             now);
       if (offsets.size() <= 5) break;
     }
@@ -77,18 +75,6 @@ TEST(ClockSurveyTest, WaitsForAnswersThatCanChangeTheMedian) {
   EXPECT_EQ(compute_correction({2min, -2min, -2min, -2min, -2min}), 2min - kQueryDelay);
   EXPECT_EQ(compute_correction({-100h, -100h, -2min, -2min, -2min}), 2min - kQueryDelay);
   EXPECT_EQ(compute_correction({-100h, -100h, -100h, 0s, 0s}), 0s);
-}
-
-TEST(ClockSurveyTest, KeepsItsClockIfAWipeMayHideACommand) {
-  using enum RecordHistory;
-  const std::vector<std::optional<Duration>> offsets{-2min, -2min, std::nullopt};
-  EXPECT_EQ(compute_correction(offsets, false, {kComplete, kEmpty}), 0s);
-  EXPECT_EQ(compute_correction(offsets, false, {kComplete, kIncomplete}), 0s);
-  EXPECT_EQ(compute_correction(offsets, false, {kEmpty, kEmpty}), 2min - kQueryDelay);
-  EXPECT_EQ(compute_correction({-2min, -2min, -2min}, false, {kComplete, kEmpty, kEmpty}), 2min - kQueryDelay);
-  EXPECT_EQ(
-      compute_correction({-2min, -2min, -2min, -2min, std::nullopt}, false, {kEmpty, kComplete, kComplete, kComplete}),
-      2min - kQueryDelay);
 }
 
 TEST(ClockSurveyTest, LoweredStartTimeNeverGivesAHigherGenerationThanAnUnraisedWallTime) {
