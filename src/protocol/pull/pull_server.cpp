@@ -114,16 +114,15 @@ bool PullServer::is_full(MemberIndex origin, StripeIndex stripe, TimePoint now) 
   return served_count > std::max({planned_count, plan.get_stripe_count(), 2U});
 }
 
+// A client of another stripe may have asked for just a few bytes, so it counts only if this stripe has no other.
 Offset PullServer::find_served_end(MemberIndex origin, StripeIndex stripe, TimePoint now) const {
-  Offset served_end = 0;
+  std::pair<bool, Offset> best;
   for (const PullClient& client : clients_) {
-    // The sender has one client in each stripe.
-    const bool is_witness = client.is_fetching(stripe, now) || (context_.self == kSenderIndex && client.get_member());
-    if (is_witness && client.get_member() != origin &&
-        compute_distance(context_, *client.get_member()) > Distance::kHost)
-      served_end = std::max(served_end, client.get_served_end());
+    const std::optional<MemberIndex> member = client.get_member();
+    if (member && member != origin && compute_distance(context_, *member) > Distance::kHost)
+      best = std::max(best, {client.is_fetching(stripe, now), client.get_served_end()});
   }
-  return served_end;
+  return best.second;
 }
 
 std::vector<MemberIndex> PullServer::list_clients() const {
