@@ -12,8 +12,9 @@ struct Need {
   uint32_t cursor_index = 0;
   Offset offset = 0;
   bool is_starved = false;  ///< No node has delivered it for seconds.
+  bool is_overdue = false;
 
-  void visit_fields(auto& visit) { visit(cursor_index, offset, is_starved); }
+  void visit_fields(auto& visit) { visit(cursor_index, offset, is_starved, is_overdue); }
 };
 
 /// What a member receives from the group, in the stripes whose parent is the queried node. Bit masks of stripes.

@@ -38,6 +38,7 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
          .known_end = demand.known_end,
          .overdue_end = overdue_end_,
          .behind_end = behind_end_,
+         .is_held_back = demand.is_held_back,
          .is_repair = is_repair,
          .is_capped = std::min(demand.max_rate, demand.max_site_rate) < kUnlimitedRate,
          .is_backlogged = demand.is_backlogged});

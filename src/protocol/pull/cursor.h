@@ -16,6 +16,7 @@ struct CursorDemand {
   std::span<const Offset> lost_ends;  ///< For each of those stripes: the bytes that are missing below this were lost.
   Rate max_rate = kUnlimitedRate;
   Rate max_site_rate = kUnlimitedRate;  ///< For the bytes that all stripes together bring into the site.
+  bool is_held_back = false;            ///< See LaneDemand.
   bool is_backlogged = false;           ///< See LaneDemand.
 };
 

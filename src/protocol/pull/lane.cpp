@@ -31,7 +31,9 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
   // A single stripe's behind_end follows its parent, and not this member.
   const bool has_lower_position =
       route.position < demand_.behind_end && (context_.layout.get_stripe_count() > 1 || has_lower_offset);
-  candidate->is_behind = has_lower_position || (route.limited_offset && has_lower_offset) ||
+  // A limited node whose own supplier is as near can be passed without a second copy across a link.
+  const bool can_be_passed = route.parent && compute_distance(context_, *route.parent) <= candidate->get_distance();
+  candidate->is_behind = has_lower_position || (route.limited_offset && (has_lower_offset || can_be_passed)) ||
                          (route.is_backlogged && !demand_.is_backlogged);
 }
 
@@ -75,7 +77,8 @@ void Lane::review_requests(PollTimer& timer) {
   Candidate* const supplier = find_late_supplier();
   if (supplier && urgency >= Urgency::kOverdue) review_stall(*supplier, timer.now);
   review_lag(supplier, timer.now);
-  router_.poll({cursor_index_, needed_offset_, urgency == Urgency::kStarved}, urgency, timer);
+  router_.poll({cursor_index_, needed_offset_, urgency == Urgency::kStarved, urgency >= Urgency::kOverdue}, urgency,
+               timer);
   for (Candidate& candidate : router_.get_candidates()) review_candidate(candidate, timer.now);
   refused_.erase({0, needed_offset_});
   next_offset_ = needed_offset_;
@@ -130,6 +133,13 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
   }
   lag_.record_own_limit();
   if (lag_.is_limited()) router_.resign(now);
+  // Where every upload is full, another supplier helps only if this one is far too slow.
+  const bool has_spare_supplier = std::ranges::any_of(router_.get_candidates(), [&](const Candidate& other) {
+    return &other != supplier && !other.is_full && other.get_distance() <= supplier->get_distance() &&
+           other.is_usable(now) && !other.is_demoted(now) && other.is_earlier;
+  });
+  const bool has_full_supplier = std::ranges::any_of(router_.get_candidates(), &Candidate::is_full);
+  if (has_full_supplier && !has_spare_supplier && !demand_.is_held_back) return;
   if (supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now))
     penalize_supplier(*supplier, "is slow", kSlownessPenalty, now);
 }

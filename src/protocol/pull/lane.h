@@ -11,11 +11,12 @@ constexpr Duration kBehindDelay = 3 * kOverdueDelay;
 
 /// What a member asks of one lane.
 struct LaneDemand {
-  Range window;            ///< It has buffers for these bytes.
-  Offset request_end = 0;  ///< At most window.end.
-  Offset known_end = 0;    ///< The bytes below this exist.
-  Offset overdue_end = 0;  ///< Most stripes passed this offset some time ago.
-  Offset behind_end = 0;   ///< The same for a longer time, which justifies a second copy across a link.
+  Range window;               ///< It has buffers for these bytes.
+  Offset request_end = 0;     ///< At most window.end.
+  Offset known_end = 0;       ///< The bytes below this exist.
+  Offset overdue_end = 0;     ///< Most stripes passed this offset some time ago.
+  Offset behind_end = 0;      ///< The same for a longer time, which justifies a second copy across a link.
+  bool is_held_back = false;  ///< The member receives much less than a moment ago.
   bool is_repair = false;
   bool is_capped = false;      ///< A rate cap may hold the requests back.
   bool is_backlogged = false;  ///< Bytes wait for this member's storage, so a backlogged parent is no slower than it.

@@ -72,8 +72,7 @@ Candidate* LaneRouter::handle_holdings(MemberIndex node, const StripeHoldings& h
   candidate->route = holdings.route;
   candidate->held = {holdings.need.offset, holdings.held_end};
   candidate->served_end = holdings.served_end;
-  // Members that cross a site link must ask the same node, which names the other importers.
-  candidate->is_full = holdings.is_full && candidate->get_distance() <= Distance::kSite;
+  candidate->is_full = holdings.is_full;
   candidate->site_client_count = std::ranges::count_if(holdings.importers, [&](uint64_t importer) {
     return importer < context_.get_member_count() && context_.get_site(importer) == context_.get_site(context_.self);
   });
@@ -146,7 +145,8 @@ void LaneRouter::select_parent(Offset needed_offset, Urgency urgency, TimePoint 
     if (parent && candidate.get_distance() > parent->get_distance()) break;
     if (can_wait_at(candidate, now)) {
       if (!parent || !candidate.is_full) parent = &candidate;
-      if (!candidate.is_full) break;
+      // Members that cross a site link must ask the same node, which names the other importers.
+      if (!candidate.is_full || candidate.get_distance() > Distance::kSite) break;
     }
     if (parent) continue;
     if (!fallback && candidate.is_usable(now) && candidate.route->prospect != Prospect::kTrimmed &&

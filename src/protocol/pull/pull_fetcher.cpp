@@ -62,6 +62,11 @@ void PullFetcher::handle_message(const Message& message, TimePoint now) {
   if (!puller_) return;
   if (const auto* query = std::get_if<HoldingsQuery>(&message.body); query && context_.is_stream())
     peer_received_end_ = std::clamp(query->received_end, peer_received_end_, kMaxOffset);
+  if (const auto* query = std::get_if<HoldingsQuery>(&message.body)) {
+    for (const Need& need : query->needs) {
+      if (need.is_overdue) puller_->handle_overdue_need(need, now);
+    }
+  }
   if (const auto* holdings = std::get_if<Holdings>(&message.body)) {
     if (!survey_ || !survey_->handle_holdings(*holdings, message.origin, now))
       puller_->handle_holdings(*holdings, message.origin, now);
@@ -214,17 +219,19 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   // Storage writes frames in the order of their arrival, so those beyond a gap would delay the prefix.
   if (status.backlog_size > window_.get_size() / 4)
     horizon = std::min(horizon, missing_.find_first({get_live_window().begin, kMaxOffset}).begin + kMinHorizonSize);
-  CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
-                    .horizon = horizon,
-                    .known_end = get_known_end(timer.now),
-                    .awaited_ends = awaited_ends_,
-                    .group_stripes = has_missed_group_ ? 0 : group_stripes,
-                    .lost_ends = losses_.get_lost_ends(),
-                    .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
-                    .max_site_rate = announcement.max_site_rate < kUnlimitedRate
-                                         ? subtract_rate(announcement.max_site_rate * payload_share, site_group_rate)
-                                         : kUnlimitedRate,
-                    .is_backlogged = status.backlog_size > window_.get_size() / 8};
+  CursorDemand live{
+      .window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
+      .horizon = horizon,
+      .known_end = get_known_end(timer.now),
+      .awaited_ends = awaited_ends_,
+      .group_stripes = has_missed_group_ ? 0 : group_stripes,
+      .lost_ends = losses_.get_lost_ends(),
+      .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
+      .max_site_rate = announcement.max_site_rate < kUnlimitedRate
+                           ? subtract_rate(announcement.max_site_rate * payload_share, site_group_rate)
+                           : kUnlimitedRate,
+      .is_held_back =
+          unicast_rate_<peak_unicast_rate_*(2.0 / 3), .is_backlogged = status.backlog_size> window_.get_size() / 8};
   CursorDemand backfill = live;
   backfill.window = window_.get_backfill_window();
   backfill.horizon = window_.get_backfill_window(horizon_size).end;

@@ -37,6 +37,17 @@ void Puller::handle_unsolicited_message(MemberIndex origin, TimePoint now) {
     visit_cursors([](Cursor& cursor) { cursor.request_review(); });
 }
 
+void Puller::handle_overdue_need(const Need& need, TimePoint now) {
+  Lane& lane = live_.get_lanes()[context_.layout.get_stripe(need.offset)];
+  const Candidate* const parent = lane.get_router().get_parent();
+  if (!parent || need.offset < lane.get_needed_offset() ||
+      now - kOverdueDelay < std::max(parent->query_time, parent->peer.get_data_time()) ||
+      parent->query_time > parent->reply_time)
+    return;
+  lane.expedite_query();
+  live_.request_review();
+}
+
 void Puller::receive_records(const Sink& sink, TimePoint now) {
   for (auto& [node, peer] : peers_) {
     const uint64_t close_count = peer.get_close_count();

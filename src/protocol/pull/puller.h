@@ -21,6 +21,8 @@ class Puller {
   void handle_holdings(const Holdings& holdings, MemberIndex origin, TimePoint now);
   /// `origin` has sent a message that answers no query.
   void handle_unsolicited_message(MemberIndex origin, TimePoint now);
+  /// Another member awaits overdue bytes, so an idle lane checks that its own parent is alive.
+  void handle_overdue_need(const Need& need, TimePoint now);
   void receive_records(const Sink& sink, TimePoint now);
   /// The back-fill's window may be empty.
   void poll(const CursorDemand& live, const CursorDemand& backfill, PollTimer& timer);
