@@ -11,8 +11,6 @@ constexpr Duration kDeliveryTimeout = 1200ms;
 /// A parent that lacks the bytes gets the time to replace such a holder of its own.
 constexpr Duration kStarvationTimeout = 3 * kDeliveryTimeout;
 constexpr Duration kFailurePenalty = 2 * kRefreshInterval;
-/// Slowness takes longer to detect, and rarely ends by itself.
-constexpr Duration kSlownessPenalty = 4 * kFailurePenalty;
 
 /// Counts the requests below `end`.
 bool has_credit(const Candidate& candidate, Offset end = kMaxOffset) {
@@ -77,6 +75,7 @@ void Lane::review_requests(PollTimer& timer) {
   Candidate* const supplier = find_late_supplier();
   if (supplier && urgency >= Urgency::kOverdue) review_stall(*supplier, timer.now);
   review_lag(supplier, timer.now);
+  is_limited_ = lag_.is_limited(timer.now);
   router_.poll({cursor_index_, needed_offset_, urgency == Urgency::kStarved, urgency >= Urgency::kOverdue}, urgency,
                timer);
   for (Candidate& candidate : router_.get_candidates()) review_candidate(candidate, timer.now);
@@ -121,7 +120,9 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
   const uint64_t lag_size = Range{needed_offset_, demand_.behind_end}.size();
   if (lag_size == 0) return lag_.clear();
   // The members of a host share its processors and its link, so none of them could do better.
-  if (!lag_.check_lag(lag_size, now) || !supplier || supplier->get_distance() == Distance::kHost) return;
+  if (!lag_.check_lag({needed_offset_, demand_.behind_end}, now) || !supplier ||
+      supplier->get_distance() == Distance::kHost)
+    return;
 
   // A supplier that is late itself solves that problem for both.
   const uint64_t held_size = Range{needed_offset_, std::min(supplier->held.end, demand_.overdue_end)}.size();
@@ -131,17 +132,17 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
       (demand_.is_capped && supplier->requested.count_values() < supplier->credit.get_size() / 2)) {
     return;
   }
-  lag_.record_own_limit();
-  if (lag_.is_limited()) router_.resign(now);
+  lag_.record_own_limit(now);
   // Where every upload is full, another supplier helps only if this one is far too slow.
   const bool has_spare_supplier = std::ranges::any_of(router_.get_candidates(), [&](const Candidate& other) {
     return &other != supplier && !other.is_full && other.get_distance() <= supplier->get_distance() &&
            other.is_usable(now) && !other.is_demoted(now) && other.is_earlier;
   });
   const bool has_full_supplier = std::ranges::any_of(router_.get_candidates(), &Candidate::is_full);
-  if (has_full_supplier && !has_spare_supplier && !demand_.is_held_back) return;
-  if (supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now))
-    penalize_supplier(*supplier, "is slow", kSlownessPenalty, now);
+  const bool may_gain = !has_full_supplier || has_spare_supplier || lag_.is_severe() || demand_.is_held_back;
+  if (may_gain && supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now))
+    penalize_supplier(*supplier, "is slow", kSlownessDuration, now);
+  if (lag_.is_limited(now)) router_.resign(now);
 }
 
 void Lane::penalize_supplier(Candidate& supplier, std::string_view cause, Duration first_penalty, TimePoint now) {
@@ -154,7 +155,7 @@ void Lane::penalize_supplier(Candidate& supplier, std::string_view cause, Durati
 StripeRoute Lane::get_route() const {
   StripeRoute route = router_.get_route();
   route.is_stalled = is_stalled_;
-  if (lag_.is_limited()) route.limited_offset = needed_offset_;
+  if (is_limited_) route.limited_offset = needed_offset_;
   return route;
 }
 

@@ -97,6 +97,7 @@ class Lane {
   ConditionTimer stall_;
   TimePoint delivery_time_ = kInfinitePast;
   bool is_stalled_ = false;  ///< See StripeRoute.
+  bool is_limited_ = false;  ///< See StripeRoute::limited_offset.
   LagMonitor lag_;
 };
 

@@ -51,7 +51,10 @@ void UplinkPacer::add_sample(const Sample& sample, TimePoint now) {
     enter_state(State::kUnlimited, now);
   }
   if (state_ == State::kUnlimited) return;
-  if (state_ == State::kDraining) capacity_ = estimate_capacity();
+  // Random loss also leaves bytes undelivered, and must not lower the capacity step by step.
+  if (const Rate capacity = estimate_capacity();
+      state_ == State::kDraining && (capacity > capacity_ || capacity * kMinGrowth < capacity_))
+    capacity_ = capacity;
   const double progress = to_seconds(now - state_time_) / to_seconds(kProbeDuration);
   rate_ = capacity_ * (state_ == State::kDraining ? kDrainShare : 1 - kMargin * (1 - progress * progress * progress));
 }
@@ -69,6 +72,7 @@ Rate UplinkPacer::estimate_capacity() const {
 }
 
 void UplinkPacer::enter_state(State state, TimePoint now) {
+  if (state == State::kUnlimited) capacity_ = {};
   state_ = state;
   state_time_ = now;
 }
