@@ -133,13 +133,8 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
     return;
   }
   lag_.record_own_limit(now);
-  // Where every upload is full, another supplier helps only if this one is far too slow.
-  const bool has_spare_supplier = std::ranges::any_of(router_.get_candidates(), [&](const Candidate& other) {
-    return &other != supplier && !other.is_full && other.get_distance() <= supplier->get_distance() &&
-           other.is_usable(now) && !other.is_demoted(now) && other.is_earlier;
-  });
-  const bool has_full_supplier = std::ranges::any_of(router_.get_candidates(), &Candidate::is_full);
-  const bool may_gain = !has_full_supplier || has_spare_supplier || lag_.is_severe() || demand_.is_held_back;
+  // Where all uploads are full, a move would only make another supplier slow. Overdue ranges move in any case.
+  const bool may_gain = lag_.is_severe() || demand_.is_held_back;
   if (may_gain && supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now))
     penalize_supplier(*supplier, "is slow", kSlownessDuration, now);
   if (lag_.is_limited(now)) router_.resign(now);

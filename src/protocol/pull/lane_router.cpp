@@ -91,11 +91,12 @@ bool LaneRouter::is_importer(const Candidate& candidate) const {
 
 bool LaneRouter::may_close_cycle(const Candidate& candidate, TimePoint now) const {
   const std::vector<uint64_t>& detours = candidate.route->detours;
-  if (detours.empty()) return false;
   if (std::ranges::count(detours, context_.self) > 0) return true;
-  // Of two members that supply their predecessors from the sender, only the later one may return to them.
-  return parent_ && parent_->peer.get_node() == kSenderIndex && !parent_->is_demoted(now) && parent_->is_usable(now) &&
-         context_.topology->plan.precedes(stripe_, context_.self, detours.front());
+  // A member that supplies its predecessors from the sender may be their only route, whatever they knew earlier.
+  if (!parent_ || parent_ == &candidate || parent_->peer.get_node() != kSenderIndex || parent_->is_demoted(now) ||
+      !parent_->is_usable(now))
+    return false;
+  return candidate.reply_time < change_time_ || (!detours.empty() && candidate.route->parent != kSenderIndex);
 }
 
 bool LaneRouter::can_wait_at(const Candidate& candidate, TimePoint now) const {
@@ -276,12 +277,13 @@ StripeRoute LaneRouter::get_route() const {
   // A demoted parent still supplies this member, whose children would gain nothing by leaving.
   if (state_ == State::kSearching && !(parent_ && parent_->route->prospect == Prospect::kRouted))
     return {.prospect = Prospect::kUnrouted};
-  if (parent_ == nullptr) return {.prospect = Prospect::kRouted};
+  if (parent_ == nullptr) return {.prospect = Prospect::kRouted, .detours = {context_.self}};
   if (is_resigned_ && parent_->get_distance() >= candidates_.front().get_distance())
     return {.prospect = Prospect::kUnrouted};
   const MemberIndex parent = parent_->peer.get_node();
   StripeRoute route{.prospect = Prospect::kRouted, .parent = parent, .detours = parent_->route->detours};
   if (!parent_->is_earlier) route.detours.push_back(parent);
+  if (state_ != State::kRouted) route.detours.push_back(context_.self);
   if (route.detours.size() > kMaxDetourCount)
     route.detours.erase(route.detours.begin() + 1, route.detours.end() - (kMaxDetourCount - 1));
   return route;
