@@ -121,6 +121,8 @@ SendRun::SendRun(const SenderOptions& options, SendConfiguration configuration, 
   announcement_.scope = options.selectors.empty() ? TransferScope::kFleet : TransferScope::kPartial;
   announcement_.sender_address.port = runtime_.get_local_address().port;
   runtime_.get_environment().identity->derive_mac_keys(configuration_.whole_topology->roster.public_keys);
+  elapsed_time_ = configuration_.is_input_reopened ? TimePoint::clock::now() - start_time_
+                                                   : configuration_.policy.elapsed_time + exchange_.get_wait_duration();
   start_session(generation_floor_);
 }
 
@@ -202,7 +204,6 @@ void SendRun::report_blocked_scan(const SenderOptions& options, const std::strin
 
 SendReport SendRun::run(const StopEvent& stop_event) {
   is_running_ = true;
-  session_start_time_ = TimePoint::clock::now();
   const TransferIdentity& transfer = announcement_.transfer;
   write_log(LogSeverity::kInfo,
             fmt::format("{} {} {}{} from {} to {} members through {}, in packets of up to {} bytes",
@@ -377,7 +378,7 @@ void SendRun::follow_recorded_addresses() {
 void SendRun::create_session(const std::optional<SenderSession::Handover>& handover) {
   SenderPolicy policy = configuration_.policy;
   if (configuration_.ejects_absent_members_early) policy.absent_member_names = archive_.load_absent_member_names();
-  policy.elapsed_time += exchange_.get_wait_duration();
+  policy.elapsed_time = elapsed_time_;
   policy.superseding_generations = superseding_generations_;
   policy.allows_revoked_contents = input_->allows_revoked_contents();
   policy.find_sent_contents = std::bind_front(&SendArchive::find_sent_contents, &archive_);
@@ -468,7 +469,7 @@ std::optional<TimePoint> SendRun::poll(TimePoint now) {
   if (session_) ejection_recorder_.poll(*session_, topology_->roster, timer);
   if (configuration_.leader_run && session_->is_announced()) configuration_.leader_run->stop_lease_renewal();
   archive_.save_own_proposal(quorum_.get_own_proposal());
-  check_input_reopening(now);
+  check_input_reopening();
   if (is_progress_due) {
     const auto& counters = runtime_.get_environment().counters;
     progress_meter_.add_sample({now, counters.data_bytes_sent, counters.reused_bytes});
@@ -517,7 +518,7 @@ TimePoint SendRun::poll_input(bool checks_progress, TimePoint now) {
   }
 }
 
-void SendRun::check_input_reopening(TimePoint now) const {
+void SendRun::check_input_reopening() const {
   const auto is_ejected_by_operator = [](const MemberRecord& member) {
     return member.notice && member.notice->reason == EjectionReason::kOperator;
   };
@@ -528,7 +529,6 @@ void SendRun::check_input_reopening(TimePoint now) const {
   write_log(LogSeverity::kInfo, "the members have a log of this version; starting again in order to continue it");
   SendConfiguration next = configuration_;
   next.is_input_reopened = true;
-  next.policy.elapsed_time += exchange_.get_wait_duration() + (now - session_start_time_);
   throw InputReopening(std::move(next));
 }
 

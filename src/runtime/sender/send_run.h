@@ -67,7 +67,7 @@ class SendRun final : private PacketSink {
   /// Returns the input's next deadline.
   TimePoint poll_input(bool checks_progress, TimePoint now);
   /// Throws InputReopening if the input needs it, unless an operator's request would be lost.
-  void check_input_reopening(TimePoint now) const;
+  void check_input_reopening() const;
   void answer_eject_requests();
   void report_events(TimePoint now);
   SendSnapshot take_snapshot() const;
@@ -108,7 +108,7 @@ class SendRun final : private PacketSink {
   std::unique_ptr<SenderOperation> operation_;
   SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
   Range superseding_generations_;     ///< See SenderPolicy.
-  TimePoint session_start_time_;      ///< --deadline counts from it.
+  Duration elapsed_time_{};           ///< The part of --deadline that passed before the first session.
   std::optional<TimePoint> reload_deadline_;
   std::multimap<MemberIndex, ControlResponder> eject_responders_;  ///< Wait until their ejection is durable.
   ControlResponder cancel_responder_;                              ///< Set while `cancel` waits for its reply.
