@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from decision_support import kill_receivers
 from stream_support import STREAM_NAME, wipe_receiver
 from support import MB
 from take_over_support import SHORT_TIMEOUT, kill_and_eject, run_take_over, start_confirmed_stream, write_and_confirm
@@ -25,6 +26,8 @@ def test_take_over_keeps_confirmed_bytes_that_only_removed_members_hold(start_cl
     cluster.write_roster([holder, *ejected] if keeps_holder else ejected)
     if run_treecast("reload", STREAM_NAME, "--stream", "--state-dir", sender.state_directory).returncode != 0:
         cluster.write_roster(cluster.receivers)
+    elif keeps_holder:
+        kill_receivers(cluster.receivers[:2])  # Otherwise the wiped holder may fetch the confirmed bytes from them.
     sender.kill()
     if keeps_holder:
         wipe_receiver(cluster, holder)
