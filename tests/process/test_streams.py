@@ -68,6 +68,10 @@ def test_full_buffer_blocks_the_producer_and_drops_nothing(cluster):
 def test_unread_spool_is_ejected_and_a_trimmed_offset_is_an_error(start_cluster, is_receiver_running):
     cluster = start_cluster(receiver_options=("--stream-spool", "16MB"))
     unread_receiver, *read_receivers = cluster.receivers
+    # One member retains the whole stream. Otherwise the ejected one has a gap if it falls behind the others' spools.
+    read_receivers[1].kill()
+    read_receivers[1].start("--stream-spool", "64MB")
+    read_receivers[1].wait_until_ready()
     stream = StreamSpec(STREAM_NAME, seed=1, total_bytes=48 * MB)
     readers = [StreamReader(cluster, receiver, stream) for receiver in read_receivers]
     sender = StreamProducer(cluster, stream, "--buffer", "4MB", "--min-rate", "0", "--rate-window", "5s").sender
