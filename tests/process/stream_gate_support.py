@@ -52,7 +52,7 @@ def start_discarding_reader(cluster, receiver):
     return cluster.start_process("tail", ["sh", "-c", script, get_binary_path(), STREAM_NAME, receiver.data_directory])
 
 
-def start_stream_with_gap(cluster):
+def start_stream_with_gap(cluster, wrapper=()):
     """Needs spools of 2 MB. Returns the sender and its input at 6 MB, and the end of the first receiver's gap."""
     late_receiver, *other_receivers = cluster.receivers
     for receiver in other_receivers:
@@ -60,8 +60,8 @@ def start_stream_with_gap(cluster):
     sender, sender_input = start_based_stream(cluster, bytes(1000), "--buffer", "500kB")
     late_receiver.kill()
     write_and_confirm(sender, sender_input, bytes(6 * MB - 1000), 6 * MB)
-    late_receiver.start("--stream-spool", "16MB")
+    late_receiver.start("--stream-spool", "16MB", wrapper=wrapper)
     wait_for_offset(late_receiver, 6 * MB)
-    member = wait_until(lambda: next((entry for entry in sender.get_status()["members"] if entry["first_offset"]), None),
+    member = wait_until(lambda: next((row for row in sender.get_status()["members"] if row["first_offset"]), None),
                         "the sender knows of the late join")
     return sender, sender_input, member["first_offset"]

@@ -2,7 +2,9 @@
 
 import json
 import re
+import subprocess
 
+import pytest
 from browser_support import get_texts, wait_for_text
 from monitor_support import list_firing_alerts, start_monitor_with_inventory
 from operations_support import read_metric
@@ -49,6 +51,17 @@ def test_member_with_a_gap_is_named(start_cluster, browser):
     wait_for_text(browser, "#holders", "2 of 3 up to date")
     assert get_texts(browser, "#outdated a") == [late_receiver.name]
     assert description in get_texts(browser, "#outdated tr")[0]
+
+
+def test_gap_excludes_stored_bytes_whose_sync_is_slow(start_cluster):
+    if subprocess.run("strace -o /dev/null true", shell=True, capture_output=True).returncode != 0:
+        pytest.skip("delaying a sync requires strace and ptrace")
+    cluster = start_cluster(data_path=DataPath.LOOPBACK, receiver_options=("--stream-spool", "2MB"))
+    injection = ["-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=700000"]
+
+    _, _, gap_end = start_stream_with_gap(cluster, ["strace", "-D", "-f", "-o", "/dev/null", *injection])
+
+    assert list_streams(cluster)[0]["gap"] == {"begin_offset": 1000, "end_offset": gap_end}
 
 
 def test_lagging_member_is_named_until_it_has_caught_up(start_cluster):

@@ -90,6 +90,10 @@ bool LateJoiner::poll_search(PollTimer& timer) {
     if (const std::optional<MemberIndex> holder = find_holder())
       return !is_frame_suspect() || poll_frame_check(*holder, timer);
     if (!poll_queries(timer)) return false;
+    // The gap begins at durable_end, which after a restart has yet to reach the end of the stored frames.
+    if (const ReplicaStatus& status = replica_.get_status();
+        status.is_loading || status.durable_end < status.consumed_end)
+      return false;
     // The sender comes last, so that a stall of the whole fleet does not reach it.
     if (!is_concluded() && search_->extents.try_emplace(kSenderIndex).second) {
       search_->query_time = kInfinitePast;
