@@ -110,13 +110,16 @@ void Puller::set_reception(StripeIndex stripe, GroupReception reception) {
 bool Puller::forgive_neighbours(TimePoint now) {
   bool has_forgiven = false;
   for (Lane& lane : (backfill_ ? *backfill_ : live_).get_lanes()) {
-    const Candidate* const parent = lane.get_router().get_parent();
-    if (parent && parent->get_distance() <= Distance::kRack) continue;
-    for (Candidate& candidate : lane.get_router().get_candidates()) {
-      if (candidate.get_distance() > Distance::kRack || !candidate.is_penalized(now)) continue;
-      candidate.penalty_end = now;
-      has_forgiven = true;
+    std::deque<Candidate>& candidates = lane.get_router().get_candidates();
+    const auto is_far_supplier = [&](const Candidate& candidate) {
+      return candidate.get_distance() > Distance::kRack && candidate.requested.contains_value(lane.get_needed_offset());
+    };
+    if (std::ranges::none_of(candidates, is_far_supplier)) continue;
+    for (Candidate& candidate : candidates) {
+      if (candidate.get_distance() <= Distance::kRack) candidate.penalty_end = std::min(candidate.penalty_end, now);
     }
+    lane.cancel_all_requests();
+    has_forgiven = true;
   }
   return has_forgiven;
 }

@@ -29,7 +29,8 @@ class Puller {
   /// Tells the stripe's parent what the group delivers.
   void set_reception(StripeIndex stripe, GroupReception reception);
 
-  /// Ends the penalties of the rack's members in the lanes whose parents are farther. Returns true if there was any.
+  /// In each lane that awaits its first byte from outside the rack, cancels the requests and ends the penalties of the
+  /// rack's members. Returns true if there was such a lane.
   bool forgive_neighbours(TimePoint now);
 
   const Cursor& get_live_cursor() const { return live_; }
