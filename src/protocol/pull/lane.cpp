@@ -33,6 +33,8 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
   const bool can_be_passed = route.parent && compute_distance(context_, *route.parent) <= candidate->get_distance();
   candidate->is_behind = has_lower_position || (route.limited_offset && (has_lower_offset || can_be_passed)) ||
                          (route.is_backlogged && !demand_.is_backlogged);
+  // Its successor is as limited as this member was, if the shared link is the cause.
+  if (router_.is_resigned() && candidate == router_.get_parent()) candidate->is_behind = false;
 }
 
 void Lane::handle_delivery(MemberIndex node, Range range, Offset held_end, TimePoint now) {
@@ -135,8 +137,10 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
   lag_.record_own_limit(now);
   // Where all uploads are full, a move would only make another supplier slow. Overdue ranges move in any case.
   const bool may_gain = lag_.is_severe() || demand_.is_held_back;
-  if (may_gain && supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now))
+  if (may_gain && supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now)) {
     penalize_supplier(*supplier, "is slow", kSlownessDuration, now);
+    supplier->peer.set_slow_end(supplier->penalty_end + kSlownessDuration);
+  }
   if (lag_.is_limited(now)) router_.resign(now);
 }
 
@@ -156,6 +160,9 @@ StripeRoute Lane::get_route() const {
 
 void Lane::review_candidate(Candidate& candidate, TimePoint now) {
   candidate.delivered.erase({0, demand_.window.begin});
+  // A node that was slow gets another trial only in its planned stripes, which the others can then be compared with.
+  if (&candidate != router_.get_parent() && &candidate != &router_.get_candidates().front())
+    candidate.penalty_end = std::max(candidate.penalty_end, candidate.peer.get_slow_end());
   if (candidate.requested.empty()) return;
   const bool is_parent = &candidate == router_.get_parent();
   if (candidate.close_count != candidate.peer.get_close_count() || !candidate.is_usable(now) ||

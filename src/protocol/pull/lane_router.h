@@ -77,6 +77,7 @@ class LaneRouter {
   /// Lets another member of this one's rack or site import the stripe for a time, if this one does so by the plan.
   /// Whether the shared link or this member's own is too slow, only one copy then crosses.
   void resign(TimePoint now);
+  bool is_resigned() const { return is_resigned_; }
   /// Returns the first other predecessor, no farther than `slow`, that can supply `offset`, or nullptr.
   Candidate* find_alternative(const Candidate& slow, Offset offset, TimePoint now);
 

@@ -37,6 +37,10 @@ class Peer {
   /// Voids the requests. The next one opens a new connection.
   void close_connection();
 
+  /// The node has been too slow in one stripe, so the others do not turn to it until then.
+  void set_slow_end(TimePoint time) { slow_end_ = time; }
+  TimePoint get_slow_end() const { return slow_end_; }
+
   MemberIndex get_node() const { return node_; }
   Distance get_distance() const { return distance_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
@@ -67,6 +71,7 @@ class Peer {
   uint32_t failure_count_ = 0;  ///< Connections that have failed since the latest delivery.
   Duration round_trip_time_{};
   TimePoint unanswered_time_ = kInfiniteFuture;  ///< Of the first query since the node was last heard.
+  TimePoint slow_end_ = kInfinitePast;
   TimePoint reply_time_ = kInfinitePast;
   TimePoint unsolicited_time_ = kInfinitePast;
   TimePoint offer_time_ = kInfinitePast;

@@ -37,6 +37,9 @@ constexpr double kMinPolicedLoss = 0.06;
 constexpr Duration kHorizon = 2500ms;
 constexpr uint64_t kMinHorizonSize = kMiB * 9 / 4;
 
+/// See LaneDemand::is_held_back.
+constexpr double kHeldBackShare = 2.0 / 3;
+
 constexpr std::array<Offset, kMaxStripeCount> kNoAwaitedEnds{};
 
 uint64_t compute_cycle_size(const StripeLayout& layout) { return layout.get_run_size() * layout.get_stripe_count(); }
@@ -219,19 +222,19 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   // Storage writes frames in the order of their arrival, so those beyond a gap would delay the prefix.
   if (status.backlog_size > window_.get_size() / 4)
     horizon = std::min(horizon, missing_.find_first({get_live_window().begin, kMaxOffset}).begin + kMinHorizonSize);
-  CursorDemand live{
-      .window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
-      .horizon = horizon,
-      .known_end = get_known_end(timer.now),
-      .awaited_ends = awaited_ends_,
-      .group_stripes = has_missed_group_ ? 0 : group_stripes,
-      .lost_ends = losses_.get_lost_ends(),
-      .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
-      .max_site_rate = announcement.max_site_rate < kUnlimitedRate
-                           ? subtract_rate(announcement.max_site_rate * payload_share, site_group_rate)
-                           : kUnlimitedRate,
-      .is_held_back =
-          unicast_rate_<peak_unicast_rate_*(2.0 / 3), .is_backlogged = status.backlog_size> window_.get_size() / 8};
+  const bool is_held_back = unicast_rate_ < std::max(max_unicast_rate_, context_.sender.rate) * kHeldBackShare;
+  CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
+                    .horizon = horizon,
+                    .known_end = get_known_end(timer.now),
+                    .awaited_ends = awaited_ends_,
+                    .group_stripes = has_missed_group_ ? 0 : group_stripes,
+                    .lost_ends = losses_.get_lost_ends(),
+                    .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
+                    .max_site_rate = announcement.max_site_rate < kUnlimitedRate
+                                         ? subtract_rate(announcement.max_site_rate * payload_share, site_group_rate)
+                                         : kUnlimitedRate,
+                    .is_held_back = is_held_back,
+                    .is_backlogged = status.backlog_size > window_.get_size() / 8};
   CursorDemand backfill = live;
   backfill.window = window_.get_backfill_window();
   backfill.horizon = window_.get_backfill_window(horizon_size).end;
@@ -381,11 +384,15 @@ void PullFetcher::try_other_sources(TimePoint now) {
     trial_time_ = now;
     return;
   }
-  // A single lane has no other to be compared with, and the narrow link may be its parent's upload.
+  // The narrow link may be the upload of the parent that holds up the prefix.
   const std::deque<Lane>& lanes = puller_->get_first_cursor().get_lanes();
-  Candidate* const parent = lanes.front().get_router().get_parent();
-  if (lanes.size() > 1 || !parent || !parent->holds(lanes.front().get_needed_offset(), now)) return;
-  parent->penalty_end = now + kRefreshInterval + context_.get_announcement().get_rate_window();
+  const Lane& last = *std::ranges::min_element(lanes, {}, &Lane::get_needed_offset);
+  const Candidate* const suspect = last.get_router().get_parent();
+  if (!suspect || !suspect->holds(last.get_needed_offset(), now)) return;
+  for (const Lane& lane : lanes) {
+    if (Candidate* const parent = lane.get_router().get_parent(); parent && &parent->peer == &suspect->peer)
+      parent->penalty_end = now + kRefreshInterval + context_.get_announcement().get_rate_window();
+  }
   trial_time_ = now;
 }
 
@@ -456,6 +463,7 @@ void PullFetcher::sample_progress(TimePoint now) {
   capacity_.update(progress_, sample);
   const Rate unicast_rate = Rate::from_bytes(std::exchange(unicast_size_, 0), sample.interval);
   unicast_rate_ = update_average(unicast_rate_, unicast_rate, sample.interval, kOverdueDelay);
+  max_unicast_rate_ = std::max(unicast_rate_, update_average(max_unicast_rate_, unicast_rate_, sample.interval, 1min));
   peak_unicast_rate_ =
       std::max(unicast_rate_, update_average(peak_unicast_rate_, unicast_rate_, sample.interval, kHorizon));
   backlog_.update(status.backlog_size > window_.get_size() / 2, now);

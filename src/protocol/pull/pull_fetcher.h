@@ -111,7 +111,8 @@ class PullFetcher final : public FetchEngine {
   uint64_t arrived_size_ = 0;  ///< Since sample_time_.
   uint64_t unicast_size_ = 0;  ///< The part of arrived_size_ that was pulled.
   Rate unicast_rate_;
-  Rate peak_unicast_rate_;
+  Rate peak_unicast_rate_;  ///< Of the last seconds.
+  Rate max_unicast_rate_;   ///< Of the last minute.
   uint64_t fetched_byte_count_ = 0;
 };
 
