@@ -134,10 +134,10 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
       (demand_.is_capped && supplier->requested.count_values() < supplier->credit.get_size() / 2)) {
     return;
   }
-  lag_.record_own_limit(now);
   // Where all uploads are full, a move would only make another supplier slow. Overdue ranges move in any case.
-  const bool may_gain = lag_.is_severe() || demand_.is_held_back;
-  if (may_gain && supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now)) {
+  if (!lag_.is_severe() && !demand_.is_held_back) return;
+  lag_.record_own_limit(now);
+  if (supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now)) {
     penalize_supplier(*supplier, "is slow", kSlownessDuration, now);
     supplier->peer.set_slow_end(supplier->penalty_end + kSlownessDuration);
   }

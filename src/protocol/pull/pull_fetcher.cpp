@@ -222,7 +222,8 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   // Storage writes frames in the order of their arrival, so those beyond a gap would delay the prefix.
   if (status.backlog_size > window_.get_size() / 4)
     horizon = std::min(horizon, missing_.find_first({get_live_window().begin, kMaxOffset}).begin + kMinHorizonSize);
-  const bool is_held_back = unicast_rate_ < std::max(max_unicast_rate_, context_.sender.rate) * kHeldBackShare;
+  const bool is_held_back = unicast_rate_ < peak_unicast_rate_ * kHeldBackShare ||
+                            peak_unicast_rate_ < std::max(max_unicast_rate_, context_.sender.rate) * kHeldBackShare;
   CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
                     .horizon = horizon,
                     .known_end = get_known_end(timer.now),
