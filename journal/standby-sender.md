@@ -37,7 +37,11 @@ push beside it. The time runs from the fault until the new leader has confirmed 
 | 12, reserved | 9 | 8.4, 9.0, 8.4 s | 12.7 s | 0 | None |
 | 3, shared with compilers and tests at a load average of 100 | 60, and 26.6 GB | 14.3, 14.1, 15.6 s | 24.4 s | 28, so the run failed its limit | None |
 
-In both, every reader's output equalled the producer's, and no old leader confirmed beyond a take-over. The 60 faults have not run on reserved CPUs.
+The scenario's full size first had five receivers with the default spool of 16 GB. Commit 7d00441a changed that to four with 1 GB each, as in this table, and gave no reason.
+The likely one is memory: the work directory is in `/dev/shm`, and the long run's 26.6 GB could fill five default spools with 80 GB. That explains the spool, but not the
+member count; a majority is three in both cases. Five receivers have no recorded run. The quick size has three receivers, as before.
+
+In both runs, every reader's output equalled the producer's, and no old leader confirmed beyond a take-over. The 60 faults have not run on reserved CPUs.
 
 In the first run, detection and leases took 5.3 to 6 s, the import 0.4 to 3.8 s, and the first confirmation about 1 s more. The import
 copies the unconfirmed bytes as an object, at about 30 MB/s. The scenario injects each fault while the members may still be catching up from the previous
