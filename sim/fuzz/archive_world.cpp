@@ -1,5 +1,6 @@
 #include "sim/fuzz/archive_world.h"
 
+#include "sim/core/roster_subset.h"
 #include "sim/fuzz/disk_receiver.h"
 #include "sim/fuzz/fault_injector.h"
 #include "sim/fuzz/violation.h"
@@ -14,11 +15,11 @@ uint64_t get_first_offset(World& world, MemberIndex member) {
   return snapshots.empty() ? 0 : snapshots.front().replica.first_offset;
 }
 
-void check_no_member_has_skipped(World& world) {
+void check_no_member_has_skipped(World& world, const RangeSet& listed_archives) {
   const ClusterOptions& cluster = world.get_options().cluster;
   bool has_complete_archive = false;
   for (MemberIndex member = 0; member < cluster.receiver_count; ++member) {
-    has_complete_archive |= cluster.archives.contains_value(member) && get_first_offset(world, member) == 0 &&
+    has_complete_archive |= listed_archives.contains_value(member) && get_first_offset(world, member) == 0 &&
                             world.get_receiver(member).get_data_loss_count() == 0;
   }
   for (MemberIndex member = 0; has_complete_archive && member < cluster.receiver_count; ++member) {
@@ -43,13 +44,17 @@ void run_stream_with_archives(WorldOptions options) {
   options.announcement.max_rate = random.draw_element({kUnlimitedRate, options.stream_rate * 2});
   options.announcement.min_rate = {};
   // Members do not ask an archive that the roster omits.
-  bool has_changed_roster = false;
+  RangeSet listed_archives = options.cluster.archives;
   World world(options);
   world.add_send_filter([&](const Transmission& transmission) {
     const auto* message = std::get_if<Message>(&transmission.content);
-    if (const auto* offer = message ? std::get_if<Offer>(&message->body) : nullptr)
-      has_changed_roster |=
-          offer->announcement.value.roster.size < world.get_cluster().get_topology()->encoded_roster.size();
+    const auto* offer = message ? std::get_if<Offer>(&message->body) : nullptr;
+    const Workload& workload = *world.get_workloads().front();
+    const SenderSession* session = offer ? workload.get_session() : nullptr;
+    if (!session || session->get_announcement().roster != offer->announcement.value.roster) return true;
+    for (NodeIndex node = 0; node < options.cluster.receiver_count; ++node) {
+      if (is_omitted(workload.get_record(node))) listed_archives.erase({node, node + 1});
+    }
     return true;
   });
   FaultInjector injector(world, random, false);
@@ -57,7 +62,7 @@ void run_stream_with_archives(WorldOptions options) {
   injector.schedule_host_losses(random.draw_integer(0, 3), kDuration);
   injector.run_faults(random.draw_integer(0, 5), kDuration);
   world.run_to_completion();
-  if (!has_changed_roster) check_no_member_has_skipped(world);
+  check_no_member_has_skipped(world, listed_archives);
 }
 
 }  // namespace treecast::sim

@@ -171,6 +171,10 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
     fmt::print(stderr, "{}\n", describe_options(options));
   }
 
+  if (seed_options.runs_only_archives) {
+    if (options.stream_size > 0) run_stream_with_archives(options);
+    return {};
+  }
   if (seed % kStandbySeedInterval == 0 || seed_options.runs_only_standbys) {
     if (!seed_options.runs_only_operator) run_standbys(options, seed);
     if (seed_options.runs_only_standbys) return {};

@@ -14,6 +14,7 @@ struct SeedOptions {
   bool runs_only_operator = false;                       ///< Skips the worlds that follow the operator's.
   std::function<void(std::string_view)> fault_observer;  ///< See WorldOptions.
   bool runs_only_standbys = false;                       ///< Runs that world for every seed, and no other.
+  bool runs_only_archives = false;  ///< The same for the world with archives, if the seed has a stream.
 };
 
 /// Runs the world and the faults that `seed` selects, then demands completion. Throws Violation.

@@ -1,5 +1,7 @@
 """Transfers finish after a failed sync or an unreadable record."""
 
+import re
+
 import pytest
 from decision_support import generate_small_source, get_record_path, push_versions
 from known_bugs import expect_bug
@@ -15,10 +17,10 @@ from tools.testbed.spec import DataPath
 pytestmark = requires_root
 
 
-@pytest.mark.parametrize(
-    "has_inotify", [True, False]
-)
-def test_push_is_published_after_a_failed_sync(create_cluster, system_call_faults, has_inotify):
+# The label's vote is synced 2 s before the end, so with 3 MB it can be the first sync that fails.
+@pytest.mark.parametrize("size_mb", [3, 10])
+@pytest.mark.parametrize("has_inotify", [True, False])
+def test_push_is_published_after_a_failed_sync(create_cluster, system_call_faults, has_inotify, size_mb):
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
     receiver = cluster.receivers[0]
     trigger_path = cluster.directory / "fail-sync"
@@ -26,12 +28,14 @@ def test_push_is_published_after_a_failed_sync(create_cluster, system_call_fault
     wrapper += [] if has_inotify else ["-e", "inject=inotify_add_watch:error=ENOSPC"]
     receiver.start(wrapper=[*wrapper, *build_preload_wrapper(system_call_faults, FAULT_SYNC_TRIGGER_FILE=trigger_path)])
     receiver.wait_until_ready()
-    # The label's vote is synced 2 s before the end, and must not be the first sync that fails.
-    source = write_seeded_file(cluster.directory / "source/file", 10 * MB, "file").parent
+    source = write_seeded_file(cluster.directory / "source/file", size_mb * MB, "file").parent
     sender = cluster.start_send(source, DATASET, "--version", "v1", *ONE_MB_PER_S)
     wait_until(lambda: receiver.get_transfer(DATASET).get("durable_offset"), "a part is stored")
     trigger_path.touch()
-    wait_until(lambda: any(get_dataset_directory(receiver).glob("logs/*/sync-failed")), "a sync has failed")
+    if size_mb == 3:
+        wait_until(lambda: re.search("sync .*Input/output error", receiver.process.read_log()), "a sync has failed")
+    else:
+        wait_until(lambda: any(get_dataset_directory(receiver).glob("logs/*/sync-failed")), "a data sync has failed")
     sender.wait_for_exit(60)
     trigger_path.unlink()
     receiver.kill()

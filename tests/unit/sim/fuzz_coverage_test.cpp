@@ -41,22 +41,27 @@ TEST(FuzzCoverage, SeedsHaveEveryKindOfFaultAndLiveCursorsOpenMoveAndMerge) {
     EXPECT_EQ(find_missing_faults(200), std::set<std::string>());
   }
 
-  // Only a member with a group opens a live cursor, so these worlds are a minority.
+  // run_seed() returns only the counts of worlds with a group, because no other member opens a live cursor.
   constexpr int64_t kMinWorldCount = 6;
   std::map<TransferKind, std::vector<CursorCounts>> worlds;
+  const auto count_nonzero = [&](TransferKind kind, auto field) {
+    return std::ssize(worlds[kind]) - std::ranges::count(worlds[kind], 0U, field);
+  };
   const auto is_covered = [&](TransferKind kind) {
-    const auto count_nonzero = [&](auto field) {
-      return std::ssize(worlds[kind]) - std::ranges::count(worlds[kind], 0U, field);
-    };
-    return count_nonzero(&CursorCounts::open_count) >= kMinWorldCount &&
-           count_nonzero(&CursorCounts::merge_count) >= kMinWorldCount && count_nonzero(&CursorCounts::move_count) > 0;
+    return count_nonzero(kind, &CursorCounts::open_count) >= kMinWorldCount &&
+           count_nonzero(kind, &CursorCounts::merge_count) >= kMinWorldCount &&
+           count_nonzero(kind, &CursorCounts::move_count) > 0;
   };
   for (uint64_t seed = 2; seed <= 400 && !(is_covered(TransferKind::kDataset) && is_covered(TransferKind::kStream));
        seed += 4) {
     for (const auto& [kind, counts] : run_seed(seed, {.uses_basic_faults = true})) worlds[kind].push_back(counts);
   }
-  EXPECT_TRUE(is_covered(TransferKind::kDataset));
-  EXPECT_TRUE(is_covered(TransferKind::kStream));
+  for (const TransferKind kind : {TransferKind::kDataset, TransferKind::kStream}) {
+    SCOPED_TRACE(kind == TransferKind::kStream ? "stream" : "dataset");
+    EXPECT_TRUE(is_covered(kind));
+    EXPECT_GT(count_nonzero(kind, &CursorCounts::open_count), std::ssize(worlds[kind]) / 3);
+    EXPECT_GT(count_nonzero(kind, &CursorCounts::merge_count), std::ssize(worlds[kind]) / 3);
+  }
 }
 
 }  // namespace

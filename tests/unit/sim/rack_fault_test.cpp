@@ -89,6 +89,27 @@ TEST(LossyLink, RateFloorEjectsOnlyAMemberWhoseOwnLinkIsLossy) {
   }
 }
 
+TEST(LossyLink, MemberIsEjectedUnlessItConfirmsAtTheFloor) {
+  constexpr MemberIndex kMember = 2;
+  constexpr Duration kDuration = 20s;
+  for (const std::string_view data_path : {"relay", "multicast"}) {
+    Scenario scenario = parse_scenario(
+        fmt::format("--racks 5/4 --batch-interval 1ms --site-rtt 2ms --data-path {} --size 60MB --max-rate 16mbit "
+                    "--min-rate 12mbit --time-limit 5s --fault 0s:input-loss:node={}:35%",
+                    data_path, kMember));
+    VirtualTransfer transfer(scenario.transfer);
+    run_scenario(scenario, transfer);
+    const Offset start_offset = transfer.get_sender()->get_record(kMember).confirmed_end;
+    scenario.faults.clear();
+    scenario.time_limit += kDuration;
+    const Json result = run_scenario(scenario, transfer);
+    const MemberRecord& record = transfer.get_sender()->get_record(kMember);
+    EXPECT_EQ(result["ejections"]["survivor_count"], 0) << data_path;
+    if (record.is_ejected()) continue;
+    EXPECT_GE(Rate::from_bytes(record.confirmed_end - start_offset, kDuration).to_mbit(), 12) << data_path;
+  }
+}
+
 TEST(AdoptionLimit, EverySiteContinuesFromTheSenderWithoutAnotherParent) {
   const Scenario scenario = parse_scenario(
       "--racks 1/2/2/2/2/2/2 --size 30MB --max-rate 10mbit --no-chain-sites --data-path relay --eject-after 15s "

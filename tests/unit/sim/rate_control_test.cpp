@@ -110,6 +110,7 @@ TEST(RateControl, UnfinishedProbesOfANewParentDoNotShrinkTheGroupsPackets) {
     expect_large_packets_after_a_failure("root-head", kMaxMtuProbeCount / 2, stripe_count);
     expect_large_packets_after_a_failure("busiest-head", kMaxMtuProbeCount - 1, stripe_count);
   }
+  expect_large_packets_after_a_failure("node=1", kMaxMtuProbeCount / 2, 1);
 }
 
 TEST(RateControl, EveryRelayedStripeLearnsAHighRandomLoss) {

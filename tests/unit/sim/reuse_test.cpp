@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "sender_peers.h"
 #include "sim/scale/scenario_options.h"
 
 namespace treecast::sim {
@@ -8,7 +9,7 @@ namespace {
 /// Reading the dataset takes 4 s, and sending all of it would take 16 s. The change and the headers are 2.7% of it.
 struct Reuse : testing::TestWithParam<const char*> {
   static Json run_push(std::string_view faults) {
-    Json result = run_scenario(parse_scenario(
+    Json result = run_scenario_with_peer_count(parse_scenario(
         fmt::format("--racks 6,6/6,6 --size 200MB --link-rate 100mbit --loss 0.1% --changed 2% --source-rate 2gbit "
                     "--read-rate 400mbit --time-limit 60s --data-path {} {}",
                     GetParam(), faults)));
@@ -17,6 +18,7 @@ struct Reuse : testing::TestWithParam<const char*> {
     EXPECT_EQ(result["counters"]["group_leaves"], 0) << result;
     EXPECT_LT(result["survivor_completion_s"]["max"], 5) << result;
     EXPECT_LT(result["sender"]["messages_received_max_1s"], 500) << result;
+    EXPECT_LE(result["sender"]["peers_max_1s"], 2 * PlanParameters().stripe_count) << result;
     return result;
   }
 
