@@ -102,8 +102,11 @@ build-sanitize-address build-sanitize-thread: build-%: test-packages
 sanitize-address sanitize-thread: %: %-simulated %-real-time
 
 # The excluded simulations of 5,000 and 30,000 members take a minute each even without a sanitizer.
+# Only one simulation starts a thread, and ThreadSanitizer finds nothing in the others.
+SIMULATIONS_address := ^sim
+SIMULATIONS_thread := ^sim.*ThreadCount
 sanitize-%-simulated: build-sanitize-%
-	$(call run_ctest,build/sanitize-$*,--tests-regex '^sim' --exclude-regex '$(LARGE_FLEET_TESTS)|LargeRosterOnSlowLinks')
+	$(call run_ctest,build/sanitize-$*,--tests-regex '$(SIMULATIONS_$*)' --exclude-regex '$(LARGE_FLEET_TESTS)|LargeRosterOnSlowLinks')
 
 sanitize-%-real-time: build-sanitize-%
 	$(call run_ctest,build/sanitize-$*,--exclude-regex '^sim')
