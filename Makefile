@@ -102,11 +102,12 @@ build-sanitize-address build-sanitize-thread: build-%: test-packages
 sanitize-address sanitize-thread: %: %-simulated %-real-time
 
 # The excluded simulations of 5,000 and 30,000 members take a minute each even without a sanitizer.
+# FuzzCoverage only repeats seeds of the fault finder.
 # Only one simulation starts a thread, and ThreadSanitizer finds nothing in the others.
 SIMULATIONS_address := ^sim
 SIMULATIONS_thread := ^sim.*ThreadCount
 sanitize-%-simulated: build-sanitize-%
-	$(call run_ctest,build/sanitize-$*,--tests-regex '$(SIMULATIONS_$*)' --exclude-regex '$(LARGE_FLEET_TESTS)|LargeRosterOnSlowLinks')
+	$(call run_ctest,build/sanitize-$*,--tests-regex '$(SIMULATIONS_$*)' --exclude-regex '$(LARGE_FLEET_TESTS)|LargeRosterOnSlowLinks|FuzzCoverage')
 
 sanitize-%-real-time: build-sanitize-%
 	$(call run_ctest,build/sanitize-$*,--exclude-regex '^sim')

@@ -4,14 +4,14 @@
 
 At 5,000 receivers, release 0.4.0 left the machines idle half of the time, and one starved machine tripled the time to the verdict. A member paid
 for timers by the second, every path shared the sender's one rate, and nobody knew who was already fetching a byte. Three attempts to improve
-those rules had left all three causes, so `src/protocol/pull` replaces the mechanism. It runs beside the old engine until it passes every test
-of a promise.
+those rules had left all three causes, so `src/protocol/pull` replaces the mechanism. It is the default, over TCP. The simulator uses datagram connections.
 
 ```
-TREECAST_ENGINE=datagram build/treecast-sim score --case '*-relay'    # also `run` and `fuzz`, and sim_test
-TREECAST_ENGINE=tcp /usr/bin/python3 -m pytest tests/process/test_scenarios.py
+TREECAST_ENGINE=push build/treecast-sim score --case '*-relay'    # the old engine; also `run`, `fuzz` and real processes
+TREECAST_ENGINE=datagram /usr/bin/python3 -m pytest tests/process/test_scenarios.py
 ```
 
+[slow-suppliers.md](slow-suppliers.md) has the later work on full uploads and slow suppliers, and [lab-125.md](lab-125.md) the runs on 125 machines.
 All figures are **simulated**, one seed each, unless they say otherwise. Ratios are over `treecast-sim score`'s lower bound.
 
 ## The structure
@@ -52,7 +52,7 @@ whole scope, and a return would need a wider forward edge. `StripeRoute::detour`
 
 The first row's timeout for a starved parent also rose, from 2.4 to 3.6 s.
 
-## The open problem: every upload is full
+## The first attempts where every upload is full
 
 With equal links and no multicast, every head forwards exactly as much as its link carries, so any idle moment is lost for good. The old engine
 sends all stripes at one rate just below the links'. Independent connections share an uplink unevenly instead. A stripe that gets more than its eighth
@@ -112,7 +112,10 @@ data path's changes causes the loss is not isolated. That machine has no VAES, s
 ## Not done
 
 - A member does not yet consult its own base when its peers have lost the reuse map.
-- [group-rate.md](group-rate.md#not-done) lists what the group lacks.
-- With one stripe, there is no other lane to compare with, so a slow parent stays.
-- `--max-site-rate` is divided among the stripes by their importers, for each transfer and cursor.
-- Reports still use the old bindings.
+- `--max-site-rate` is divided among the stripes by their importers, for each transfer.
+- Reports still use the old bindings, so the old engine cannot be deleted yet.
+- The datagram controller and BBR still leave competing CUBIC flows too little, and a round trip of 2 s still ejects members.
+- `fuzz --only-archives --seed 55` ends with an explicit `data_expired` at a member whose damaged segment nobody else retains. It is not known whether the
+  check or the product is wrong.
+- At 35% loss, one real run of seven kept a member that confirmed 8 Mbit/s under a floor of 12.
+- A push's start-up surveys, 4 s with absent members, do not count towards `--deadline` unless the push restarts.

@@ -52,11 +52,9 @@ def test_single_stripe_ejects_nobody_behind_a_narrow_site_link(options):
     assert simulate_delivery(f"{NARROW_SITE_LINK} {options}")["ejections"]["count"] == 0
 
 
-@mark_open_bug("single-stripe-stream-floods-shared-link", strict=False)
 def test_single_stripe_stream_crosses_a_narrow_site_link_once():
     result = simulate_delivery(f"{NARROW_SITE_LINK} --stream-rate 30mbit --size 40MB")
-    with expect_bug():
-        assert result["links"]["site_input_over_size"][1] <= 1.3
+    assert result["links"]["site_input_over_size"][1] <= 1.3
 
 
 @pytest.mark.parametrize("options", ["--data-path relay", "--data-path relay --stream-rate 10mbit", ""])
@@ -69,15 +67,13 @@ def test_single_stripe_ejects_only_the_member_with_a_narrow_link(options, node):
     assert result["ejections"]["members"] == {"below_rate_floor": [node]}
 
 
-@mark_open_bug("single-stripe-narrow-upload-ejects-child", strict=False)
 def test_single_stripe_ejects_no_child_of_an_entry_with_a_narrow_upload():
     options = (
         f"{SMALL_SINGLE_STRIPE_FLEET} --size 60MB --data-path relay "
         "--fault 2s:output-link-rate:node=0:1mbit 2s:queue:node=0:50kB"
     )
     results = [simulate_delivery(f"{options} --seed {seed}") for seed in (1, 3, 9)]
-    with expect_bug():
-        assert not any(result["ejections"]["survivor_count"] for result in results)
+    assert not any(result["ejections"]["survivor_count"] for result in results)
 
 
 @pytest.mark.slow

@@ -13,14 +13,12 @@ def test_single_stripe_ejects_no_member_behind_a_narrow_rack_link():
     assert result["ejections"]["count"] == 0
 
 
-@mark_open_bug("slow-majority-stalls-other-racks", strict=False)
 def test_narrow_link_of_the_largest_rack_stalls_no_other_rack():
     result = simulate_transfer(
         "--racks 16,4 --data-path relay --size 40MB --max-rate 20mbit --time-limit 40s --seed 2 "
         "--fault 2s:link-rate:rack=0:2mbit 2s:queue:rack=0:30kB"
     )
-    with expect_bug():
-        assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
+    assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
 
 
 @mark_open_bug("bypass-exceeds-site-cap", strict=False)
@@ -33,12 +31,9 @@ def test_site_that_bypasses_an_entry_takes_at_most_the_failover_peak():
         assert result["links"]["site_input_peak_mbit"][1] <= 13
 
 
-# The stall exceeds the limit with about half of the seeds, and any change of the protocol selects others.
-@mark_open_bug("long-rack-queue-stalls-large-capped-site", strict=False)
 def test_long_rack_queue_stalls_no_other_rack_of_a_large_capped_site():
     result = simulate_transfer(
         "--racks 10/20,20,20,20 --data-path relay --size 30MB --max-site-rate 10mbit --time-limit 25s --seed 4 "
         "--fault 2s:link-rate:rack=0:900kbit"
     )
-    with expect_bug():
-        assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
+    assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S

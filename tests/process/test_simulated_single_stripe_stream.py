@@ -1,6 +1,5 @@
 """`--min-rate` in a single-stripe stream whose buffer fills, in deterministic runs of treecast-sim."""
 
-from known_bugs import expect_bug, mark_open_bug
 from simulator_support import simulate_transfer
 
 STREAM = "--stripes 1 --min-rate 4mbit --stream-rate 8mbit --size 30MB --buffer 8MB"
@@ -16,12 +15,10 @@ def test_stream_ejects_a_slow_member_that_backfills():
         assert result["verdict_s"] <= MAX_VERDICT_TIME_S
 
 
-@mark_open_bug("single-stripe-full-buffer-ejects-behind-shared-link", strict=False)
 def test_stream_ejects_nobody_behind_a_narrow_site_link():
     options = (
         f"{STREAM} --racks 4/3 --data-path islands --time-limit 100s "
         "--fault 2s:link-rate:site=1:2mbit 2s:queue:site=1:32kB"
     )
     ejection_counts = [simulate_transfer(f"{options} --seed {seed}")["ejections"]["count"] for seed in (2, 3)]
-    with expect_bug():
-        assert not any(ejection_counts)
+    assert not any(ejection_counts)

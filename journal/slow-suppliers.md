@@ -1,0 +1,71 @@
+# Full uploads and slow suppliers
+
+All figures are **simulated** with datagram connections, by relay, in seconds, unless they say otherwise. Most are one seed. Where all uploads are
+full, seeds differ by 10% and more, so small differences mean nothing.
+
+## The problem
+
+When the pull engine became the default, 28 simulator tests and 23 process tests failed. Most had one of two causes.
+
+1. Connections that compete for a full uplink share it unevenly, and a stripe that gets less than its share idles its heads for good.
+2. A lane that fell behind blamed its supplier. It was usually wrong: the member's own link was shared unevenly, or every supplier was equally full. Each
+   move overloaded another node, whose children moved too. One killed root cost 2.5 times T1, and a slow host took 3.6 copies.
+
+| Case | Members | Old engine | Before | After |
+| --- | --- | --- | --- | --- |
+| Full links, 100 MB at 100 Mbit/s | 16 | 8.8 | 10.6 | 8.7 to 8.8 |
+| Three sites, 40 Mbit/s, 1% loss | 12 | 23.3 | 27.3 | 24.1 to 24.7 |
+| A root killed, 20 Mbit/s | 24 | 13.8 | 28.5 | 14.3 to 15.7 |
+| A root with a tenth of the upload | 12 | 15.4 | 18.7 | 11.7 to **16.3** |
+| A slow rack in a capped site: the others | 22 | 32.9 | Unfinished at 45 | 30 to 32 |
+| A site link of 4 Mbit/s | 19 | 26.6 | 17.7 | 14.2 to 14.6 |
+
+The last three rows were measured a few commits before the final one.
+
+## The sender's uplink
+
+`UplinkPacer` serves the roots in turn, just below the rate at which most of their connections stop draining. With the rate fixed by hand, the first case took:
+
+| Pacing | Seconds |
+| --- | --- |
+| None | 10.6 |
+| The sender at 92 or 94 Mbit/s of payload; the link carries about 95 | 8.8; 8.7 |
+| The sender at 96 | 9.6 |
+| Only the heads, at 92 | 10.3 |
+| None, with a sender of 1 Gbit/s | 9.0 |
+
+So the sender's unevenness is what costs, and pacing the heads is needless. A controller that follows the members' lag was designed and not built: one
+record's forwarding takes as long as the queue that it would have to detect.
+
+- The first estimate of the capacity came while the connections were still starting, 13% too low. It is now revised during the drain.
+- Random loss also leaves bytes undelivered, and lowered the rate step by step from 35 to 33 Mbit/s. A fall of less than 10% is now ignored.
+- Letting a blocked client make up for its lost turns gained nothing, nor did a margin of 4% or 5%.
+- **Real processes over TCP do not show this gain:** `32x100mbit-loss1` takes 1.28 to 1.40 T1, against 1.44 before and 1.13 with 0.4.0. The cause is not
+  known. The heads' uplinks also carry TCP's acknowledgments, so they may be slower than the sender's, which is the cliff in the third row.
+
+## Whose fault a lag is
+
+| Rule | Without it |
+| --- | --- |
+| A member of the same host is never too slow | Five members of a starved host each fetched their own copy |
+| The supplier reports how far it has served a *witness*; if that is far, the lag is the member's own | A slow port's neighbours took 15.0 instead of 9.4 |
+| A lane moves only if it is far too slow: under half of the others' progress, or the member has lost a third of its rate | Three sites took up to 26.2, with 41 moves instead of none |
+| A node that serves more stripes than its share takes no further ones | The busiest head sent 1.9 copies instead of 1.3 to 1.45 |
+| A stripe that clients wait for passes the member's own horizon, up to their requests | A head with a gap stalled its children: 20.4 instead of 14.9. Letting it run to the window's end cost the narrow link 16.1 instead of 13.9 |
+| The size of a record follows the time for which the connection was full, even with nothing else to send | A lone record of 250 kB never counted as blocked, so each hop took 0.8 s |
+| Blocks shrink with the rate caps | At 10 Mbit/s a cycle of blocks filled the horizon, so no lag could show |
+| A slow importer resigns, and waits at its successor | Its children tried the link beside it: 4.9 copies with one stripe, instead of 1.2 |
+| A slow node gets another trial only in its planned stripes | It returned as the importer of all stripes, where no comparison shows it, and `--min-rate` ejected its children in 2 of 8 seeds |
+| A route names all its detours, and a member leaves the sender only for a certain one | With one rack of 60 reaching the sender, importers formed cycles and the push did not end. It now takes 13 to 16 |
+
+Failed:
+
+- **A horizon of 0.6 s** kept the lanes level, but no lag could then reach the threshold: a slow member held the others for 26.9 instead of 11.6.
+- **Comparing stripes by their byte counts** instead of offsets detected lags earlier, and caused more wrong moves everywhere.
+- **Penalizing a slow node in every late stripe at once** raised the copies across a site link from 1.3 to 1.7.
+
+## What this says about the design
+
+The engine was meant to end the guessing about whose fault a delay is. It still guesses, with about 65 constants where the goal is 40. Several tests
+pass by a few percent, and any change of timing selects other marginal cases. Requests that go to whichever holder has room, without a parent
+to leave, might remove most of these rules. That was not tried.
