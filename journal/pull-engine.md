@@ -119,3 +119,5 @@ data path's changes causes the loss is not isolated. That machine has no VAES, s
   check or the product is wrong.
 - At 35% loss, one real run of seven kept a member that confirmed 8 Mbit/s under a floor of 12.
 - A push's start-up surveys, 4 s with absent members, do not count towards `--deadline` unless the push restarts.
+- `cancel` took 6 to 8 s in `test_earlier_records.py` on an overloaded machine, and failed where that exceeded its timeout. The old code took as long.
+- Fault seed 484 takes 13 CPU seconds, ten times the usual. The cause is not known.

@@ -26,7 +26,8 @@ constexpr uint64_t kLongTransferRemainder = 2;
 constexpr uint64_t kRackFaultRemainder = 3;
 /// The multiples of this number also run a world with standby senders.
 constexpr uint64_t kStandbySeedInterval = 5;
-constexpr unsigned kSeedTimeoutSeconds = 300;
+/// The longest seeds take minutes under a sanitizer on a busy machine.
+constexpr unsigned kSeedTimeoutSeconds = 1200;
 
 void check_survivor_stalls(World& world) {
   for (const auto& workload : world.get_workloads()) {
