@@ -73,6 +73,8 @@ def test_member_follows_a_missed_rollback_of_an_earlier_release_after_a_cancelle
         wait_until(lambda: all(other.get_transfer(dataset, "v3") for other in others), "the push is announced")
         cluster.start_receivers([absent])
         wait_until(lambda: absent.get_transfer(dataset, "v3"), "the absent member has joined the push")
+        # The members first migrate their data directories, which can outlast `cancel` on a busy disk.
+        wait_until(lambda: sender.get_status()["sent_offset"], "a majority has stored its votes", timeout_s=120)
 
         cluster.run_sender_command("cancel", dataset).check_returncode()
         sender.wait_for_exit()
