@@ -28,7 +28,8 @@ find_sources = $(shell find . \( -path './build*' -o -path './.*' \) -prune -o -
 changed_files = $(shell .ci/list-changed-files $(SINCE))\
   $(if $(filter 0,$(.SHELLSTATUS)),,$(error SINCE=$(SINCE) is not a commit))
 tidy_sources = $(if $(SINCE),$(filter %.cpp,$(changed_files)),$(call find_sources,*.cpp))
-SANITIZED_SCENARIOS := uneven-directory-fanout receiver-restart-relay stream-sender-resume-relay
+SANITIZED_SCENARIOS := uneven-directory-fanout uneven-directory-relay receiver-restart-namespace-relay \
+  stream-sender-resume-namespace-relay
 
 .PHONY: build demo test lint lint-format lint-python lint-tidy format sanitize sanitize-address sanitize-thread clean
 .PHONY: check test-core update-durations build-fuzz
