@@ -8,18 +8,13 @@ namespace {
 /// Encodes and decodes a Request, with the tagged codec if the argument is 1 and with the positional one otherwise.
 void measure_request_round_trip(benchmark::State& state) {
   constexpr Offset kOffset = 20'000'000'000;
-  const Request request{.stripe = 3,
-                        .child_token = 1,
+  const Request request{.child_token = 1,
                         .parent_token = 2,
                         .revision = uint64_t{1} << 52,
                         .timestamp = 3,
                         .echoed_timestamp = 4,
-                        .rate = Rate::from_mbit(900),
-                        .needed_offset = kOffset,
-                        .flow_limit = kOffset,
-                        .received_end = kOffset,
-                        .scope = {0, kMaxOffset},
-                        .missing = {{kOffset, kOffset + 1430}, {kOffset + 90'000, kOffset + 91'430}}};
+                        .packet_size = 1500,
+                        .received_end = kOffset};
   Bytes bytes;
   while (state.KeepRunning()) {
     bytes.clear();

@@ -12,7 +12,7 @@ std::vector<Bytes> generate_seeds() {
   std::vector<Bytes> seeds;
   for (const MessageBody& body : std::vector<MessageBody>{
            Offer{{announcement, encode_tagged(announcement)}, 1}, Refusal{1, Signed<Announcement>{announcement}, "n2"},
-           Probe{}, Request{.missing = ranges}, Heartbeat{}, MtuProbe{.padding = Bytes(9)}, Unbind{},
+           Probe{}, Request{.received_end = 9}, Heartbeat{}, MtuProbe{.padding = Bytes(9)}, Unbind{},
            Report{.summary = summary}, Admission{.registrations = summary.registrations}, Beacon{}, Skip{ranges},
            Signed<Notice>{}, NoticeAcknowledgment{}, ScopeQuery{1, "genome"}, ScopeReply{1, true}, GroupKeyRequest{1},
            GroupKeyGrant{Bytes(9)},

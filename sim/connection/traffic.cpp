@@ -151,7 +151,7 @@ class TrafficRun {
                            .rack_round_trip = 100us,
                            .site_round_trips = {traffic_.round_trip},
                            .batch_interval = 1ms,
-                           .node = {.has_connector = true, .receive_buffer_size = 32 * kMiB},
+                           .node = {.receive_buffer_size = 32 * kMiB},
                            .processor = traffic_.processor};
     options.host_link.delay = traffic_.round_trip / 4;
     if (traffic_.flow_count > 0) {

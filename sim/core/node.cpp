@@ -74,10 +74,8 @@ Node::~Node() { kill(); }
 void Node::kill() {
   process_.reset();
   connector_.reset();
-  if (options_.has_connector) {
-    connector_ = std::make_unique<DatagramConnector>(static_cast<Transport&>(*this), static_cast<PacketNetwork&>(*this),
-                                                     environment_.generate_random);
-  }
+  connector_ = std::make_unique<DatagramConnector>(static_cast<Transport&>(*this), static_cast<PacketNetwork&>(*this),
+                                                   environment_.generate_random);
   environment_.connector = connector_.get();
   ++kill_count_;
   for (const auto& [group, is_paused] : std::exchange(groups_, {})) network_.change_membership(get_index(), group, -1);
@@ -189,8 +187,8 @@ void Node::poll_process() {
   TimePoint deadline;
   do {
     deadline = process_->poll(local_time);
-    if (connector_) deadline = std::min(deadline, connector_->poll(local_time));
-  } while (connector_ && connector_->has_events());
+    deadline = std::min(deadline, connector_->poll(local_time));
+  } while (connector_->has_events());
   const Duration timeout = std::min<Duration>(deadline - local_time, 24h);
   turn_end_time_ = processor_.charge(std::exchange(turn_cost_, 0ns) + processor_.get_options().wakeup_cost);
   scheduling_delay_ = processor_.draw_scheduling_delay();
@@ -227,11 +225,10 @@ void Node::dispatch_batch(const PacketBatch& batch, TimePoint local_time) {
   if (const auto* message = std::get_if<Message>(&batch.transmission->content)) {
     ++counters_.messages_received;
     if (environment_.object_router.handle_message(*message)) return;
-    if (connector_ && connector_->handle_message(*message, batch.transmission->source_address, local_time)) return;
+    if (connector_->handle_message(*message, batch.transmission->source_address, local_time)) return;
     return process_->handle_message(*message, batch.transmission->source_address, local_time);
   }
   if (const auto* packets = std::get_if<ConnectionPackets>(&batch.transmission->content)) {
-    if (!connector_) return;
     const TimePoint arrival_time = local_time - environment_.input_delay;
     if (batch.count == packets->count) return connector_->handle_packets(*packets, arrival_time, local_time);
     return connector_->handle_packets(packets->slice(batch.first_index, batch.count), arrival_time, local_time);

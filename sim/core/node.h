@@ -28,7 +28,6 @@ class Process {
 struct NodeOptions {
   /// Data packets carry bytes, and messages pass through encode() and decode().
   bool has_real_payloads = false;
-  bool has_connector = is_pull_engine_selected();  ///< For processes that start later. See Environment::connector.
   /// Of each socket, in wire bytes. On a host without a CPU model, it limits only a paused process or group.
   uint64_t receive_buffer_size = 4 * kMiB;
   uint64_t send_buffer_size = 4 * kMiB;  ///< send_data() fails while the host's uplink queues more of the node's bytes.

@@ -25,9 +25,7 @@ struct Environment {
   std::optional<uint64_t> cookie_secret;       ///< See ObjectCookie.
   std::optional<std::string> network_failure;  ///< Set while this host's own link or address is unusable.
   Duration input_delay{};  ///< How long the packet that is being handled, or was handled last, waited in its socket.
-  /// If set, the pull engine moves the unicast data, on all nodes of the fleet alike. It takes less CPU time, and a
-  /// slow host delays no other. It is off until it passes the tests of all promises; see journal/pull-engine.md.
-  Connector* connector = nullptr;
+  Connector* connector = nullptr;  ///< Opens the connections that carry the unicast data.
   /// A receiver's host key, if it has one, or the sender's key, which its RosterQuorum installs.
   std::shared_ptr<const Identity> identity;
   std::optional<Digest> object_secret;  ///< The keys of ObjectCookie::key_box are derived from it.

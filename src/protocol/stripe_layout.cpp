@@ -35,8 +35,8 @@ uint64_t count_block_batches(const Announcement& announcement) {
   constexpr Duration kMaxCycleDuration = 400ms;
   const Rate cap = std::min(announcement.max_rate, announcement.max_site_rate);
   const uint64_t cycle_size = std::min(kMaxCycleSize, cap.get_byte_count(kMaxCycleDuration));
-  return std::clamp<uint64_t>(cycle_size / announcement.plan.stripe_count / announcement.run_size, 1,
-                              kMaxBatchesPerBlock);
+  const uint64_t min_cycle_size = std::max<uint64_t>(announcement.plan.stripe_count * announcement.run_size, 1);
+  return std::clamp<uint64_t>(cycle_size / min_cycle_size, 1, kMaxBatchesPerBlock);
 }
 
 }  // namespace treecast

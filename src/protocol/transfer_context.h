@@ -2,10 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <map>
-
 #include "protocol/environment.h"
-#include "protocol/peer_monitor.h"
 #include "protocol/reuse_map.h"
 #include "protocol/stripe_layout.h"
 #include "protocol/timing.h"
@@ -33,12 +30,10 @@ struct TransferContext {
   MemberIndex self = kSenderIndex;
   std::shared_ptr<const Topology> topology;
   uint64_t roster_tag = 0;  ///< Nonzero if `topology` has the recorded roster instead of the announcement's.
-  StripeLayout layout{signed_announcement.value,
-                      environment.connector ? count_block_batches(signed_announcement.value) : 1};
+  StripeLayout layout{signed_announcement.value, count_block_batches(signed_announcement.value)};
   SenderState sender{.generation = signed_announcement.value.generation};  ///< The latest known.
   ReuseMap reuse_map;
   mutable TransferCounters counters;
-  mutable std::map<MemberIndex, PeerMonitor> peers;
   TimePoint tick_time = kInfinitePast;  ///< When a receiver last saw sender.tick increase.
   /// sender.stream.input_offset is at least what the stream's current sender had at this time, on this node's clock.
   TimePoint statement_time = kInfinitePast;
@@ -59,7 +54,7 @@ struct TransferContext {
     return get_announcement().max_site_rate < kUnlimitedRate && get_site(node) != get_site(self);
   }
 
-  /// Returns reuse_map, or an empty map for a binding that fetches skipped bytes. See Request.
+  /// Returns reuse_map, or an empty map if the member needs the skipped byte at `needed_offset`.
   const ReuseMap& select_reuse_map(Offset needed_offset, Offset literal_end) const {
     return needed_offset < literal_end && reuse_map.get_ranges().contains_value(needed_offset) ? kEmptyReuseMap
                                                                                                : reuse_map;

@@ -24,9 +24,6 @@ namespace treecast {
 /// A random value that ties a reply to its request, so that a replayed message has no effect.
 using Token = uint64_t;
 
-/// The DataHeader::path_tag of a binding's packets, by which a child tells them from its previous parent's.
-constexpr uint8_t get_path_tag(Token child_token) { return child_token / 2 % kPathTagCount; }
-
 /// Invites a roster member to a transfer, or gives it a newer announcement.
 struct Offer {
   Signed<Announcement> announcement;
@@ -52,76 +49,45 @@ struct Refusal {
   }
 };
 
-/// What a binding carries. A member has one binding for its reports, in the tree of stripe 0, and one per stripe for
-/// each of its cursors. Where a stripe enters a site, a peer in that site repairs the entry's own losses.
-enum class BindingRole : uint8_t { kLive, kBackfill, kPeer, kReport, kMaxValue = kReport };
+/// The stripe whose tree the reports follow.
+constexpr StripeIndex kReportStripe = 0;
 
-constexpr std::string_view to_string(BindingRole role) {
-  return std::array{"live", "back-fill", "peer", "report"}.at(static_cast<size_t>(role));
-}
-
-/// Asks a candidate parent for a heartbeat, without binding to it.
+/// Asks a candidate parent in the report tree for a heartbeat, without binding to it.
 struct Probe {
-  StripeIndex stripe = 0;
   Token child_token = 0;
-  BindingRole role = BindingRole::kLive;
-  Offset needed_offset = 0;
-  Offset literal_end = 0;             ///< See Request.
-  bool is_starved = false;            ///< See Request.
-  bool is_replacement_entry = false;  ///< The child brings the stripe into a capped site in place of a predecessor.
-  uint64_t generation = 0;            ///< Of the child's announcement. Zero before the verdict.
-  uint64_t roster_tag = 0;            ///< See Request.
+  bool is_starved = false;  ///< See Request.
 
-  void visit_fields(auto& visit) {
-    visit(stripe, Fixed{child_token}, role, needed_offset, literal_end, is_starved, is_replacement_entry, generation,
-          roster_tag);
-  }
+  void visit_fields(auto& visit) { visit(Fixed{child_token}, is_starved); }
 };
 
-/// What a child receives from the group, for one stripe.
+/// What a member receives from the group, for one stripe.
 enum class GroupReception : uint8_t { kUnknown, kSilent, kFromParent, kFromOther, kMaxValue = kFromOther };
 
-/// Child to parent: creates or renews a binding, and states all that the child needs in `scope`. Repair, relay and
-/// catch-up are the same request, for past or future bytes. Ranges are stripe positions (see StripeLayout).
+/// Child to parent in the report tree: creates or renews a binding.
 struct Request {
-  StripeIndex stripe = 0;
   Token child_token = 0;
   Token parent_token = 0;  ///< Zero until the first heartbeat.
   uint64_t revision = 0;   ///< Of the child's announcement.
   Timestamp timestamp = 0;
-  /// The latest timestamp received on this binding. Bytes sent up to it and still missing were lost.
-  Timestamp echoed_timestamp = 0;
-  Rate rate;                 ///< The parent paces this binding at this rate.
-  Rate path_limit;           ///< The rate that the child's network paths carry, over all stripes.
-  uint32_t packet_size = 0;  ///< The largest IP packet that arrived on this binding.
-  Offset needed_offset = 0;  ///< The lowest log offset of the stripe that the child lacks.
-  Offset flow_limit = 0;     ///< The sender should not pass this offset. Zero if the child needs no data.
-  Offset received_end = 0;   ///< One past the highest log offset that the child holds.
-  Offset literal_end = 0;    ///< At and above this log offset, the child needs no skipped bytes.
-  Offset reuse_end = 0;      ///< The child knows the skipped ranges below this log offset.
-  bool is_relay = false;     ///< The child expects nothing of this stripe from the group.
-  BindingRole role = BindingRole::kLive;
-  GroupReception reception = GroupReception::kUnknown;
-  bool is_group_policed = false;  ///< The group loses far more packets than this binding does.
-  bool is_loss_limited = false;   ///< Loss has set `rate`, so the path may have a shallow queue.
-  Range scope;
-  RangeSet missing;
-  bool is_starved = false;  ///< The child has found no parent that delivers, so it may exceed the adoption limit.
+  Timestamp echoed_timestamp = 0;  ///< Of the latest heartbeat on this binding.
+  uint32_t packet_size = 0;        ///< The largest IP packet that arrived on this binding.
+  Offset received_end = 0;         ///< One past the highest log offset that the child holds.
+  Offset reuse_end = 0;            ///< The child knows the skipped ranges below this log offset.
+  bool is_group_policed = false;   ///< The group loses far more packets than unicast does.
+  bool is_starved = false;         ///< The child has found no path to the sender, so it may exceed the adoption limit.
   /// Nonzero if the announcement's roster lacks the child. Member indexes then refer to the recorded roster with this
   /// ObjectReference::get_tag().
   uint64_t roster_tag = 0;
-  uint64_t query_time_us = 0;  ///< In a stream's report binding, the child's clock. See QueryEcho.
-  CapabilitySet capabilities;  ///< In a report binding, the child's.
+  uint64_t query_time_us = 0;  ///< In a stream, the child's clock. See QueryEcho.
+  CapabilitySet capabilities;
 
   void visit_fields(auto& visit) {
-    visit(stripe, Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, rate,
-          path_limit, packet_size, needed_offset, flow_limit, received_end, literal_end, reuse_end, is_relay, role,
-          reception, is_group_policed, is_loss_limited, scope, missing, is_starved, roster_tag, query_time_us,
-          capabilities);
+    visit(Fixed{child_token}, Fixed{parent_token}, revision, Fixed{timestamp}, Fixed{echoed_timestamp}, packet_size,
+          received_end, reuse_end, is_group_policed, is_starved, roster_tag, query_time_us, capabilities);
   }
 };
 
-/// The sender's state, passed down every tree.
+/// The sender's state, passed down the report tree.
 struct SenderState {
   uint64_t generation = 0;
   uint64_t tick = 0;  ///< Increases while the sender runs. A constant tick shows that a head is cut off upward.
@@ -139,50 +105,42 @@ struct SenderState {
   }
 };
 
-/// What a node can do for a child, in one stripe.
+/// What a node can do for a child in the report tree.
 struct HeadState {
-  /// The node can serve the stripe in this log range, from the child's needed_offset on if that lies within it.
-  Range available;
-  Offset leading_end = 0;    ///< One past the highest offset that it holds at that cursor, in any stripe.
   bool is_attached = false;  ///< The node's reports have a working path to the sender.
-  bool is_slow = false;      ///< The node is ejected, or its own link or storage cannot keep up with its parents.
-  uint32_t relay_count = 0;  ///< Its bindings, over all stripes, on which it sends the whole stripe.
-  /// The top of the node's subtree gets no answer from the sender, and fetches the stripe from later members.
-  bool is_partitioned = false;
+  bool is_ejected = false;   ///< The node is ejected, and still needs data.
 
-  void visit_fields(auto& visit) { visit(available, leading_end, is_attached, is_slow, relay_count, is_partitioned); }
+  void visit_fields(auto& visit) { visit(is_attached, is_ejected); }
 };
 
-/// Parent to child: answers a request or a probe, and marks the end of a burst.
+/// Parent to child: answers a request or a probe.
 struct Heartbeat {
-  StripeIndex stripe = 0;
   Token child_token = 0;
   Token parent_token = 0;
   bool is_accepting = false;  ///< False if the node refuses the child.
   Timestamp timestamp = 0;
   /// The latest request's timestamp plus the time since its arrival: the child's clock, one round trip ago.
   Timestamp echoed_timestamp = 0;
-  bool is_reply = false;  ///< Proves that the path from the child to the parent works.
-  Offset sent_end = 0;    ///< One past the highest log offset sent on this binding.
   HeadState head;
   SenderState sender;
   /// The sender has stated `sender.stream` after the child sent the request with this query_time_us. Zero for none.
   uint64_t answered_query_time_us = 0;
 
+  /// False for a refusal and for the answer to a probe, which have no timestamps.
+  bool is_bound() const { return parent_token != 0; }
   void visit_fields(auto& visit) {
-    visit(stripe, Fixed{child_token}, Fixed{parent_token}, is_accepting, Fixed{timestamp}, Fixed{echoed_timestamp},
-          is_reply, sent_end, head, sender, answered_query_time_us);
+    visit(Fixed{child_token}, Fixed{parent_token}, is_accepting, Fixed{timestamp}, Fixed{echoed_timestamp}, head,
+          sender, answered_query_time_us);
   }
 };
 
 /// Parent to child: a datagram padded to an IP packet of `packet_size` bytes.
 struct MtuProbe {
-  StripeIndex stripe = 0;
   Token child_token = 0;
   uint32_t packet_size = 0;
   Bytes padding;
 
-  void visit_fields(auto& visit) { visit(stripe, Fixed{child_token}, packet_size, padding); }
+  void visit_fields(auto& visit) { visit(Fixed{child_token}, packet_size, padding); }
 };
 
 /// Child to parent: ends a binding.
@@ -192,7 +150,7 @@ struct Unbind {
   void visit_fields(auto& visit) { visit(Fixed{parent_token}); }
 };
 
-/// Child to parent in stripe 0: one of the `part_count` datagrams of a summary. Each part is true by itself.
+/// Child to parent: one of the `part_count` datagrams of a summary. Each part is true by itself.
 struct Report {
   Token parent_token = 0;
   uint64_t generation = 0;
@@ -207,7 +165,7 @@ struct Report {
   }
 };
 
-/// Parent to child in stripe 0: the sender has recorded these incarnations, at or before `epoch`.
+/// Parent to child: the sender has recorded these incarnations, at or before `epoch`.
 struct Admission {
   Token child_token = 0;
   uint64_t generation = 0;

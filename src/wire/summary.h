@@ -110,15 +110,14 @@ struct SubtreeStatistics {
   std::vector<RateBucket> rates;                 ///< Ascending.
   std::vector<SpoolWindowBucket> spool_windows;  ///< Ascending.
   uint32_t min_packet_size = kMaxPacketSize;
-  uint32_t baseless_member_count = 0;        ///< Members that hold no chunks of another version.
-  std::vector<RateBucket> backlogged_rates;  ///< What the members with a backlog sustain. Ascending.
+  uint32_t baseless_member_count = 0;  ///< Members that hold no chunks of another version.
   uint64_t repair_bytes_sent = 0;
   uint64_t relay_bytes_sent = 0;
   bool has_capped_gap = false;  ///< A member's gap in a stream waits for a share of --max-site-rate.
 
   void visit_fields(auto& visit) {
-    visit(rates, spool_windows, min_packet_size, baseless_member_count, backlogged_rates, repair_bytes_sent,
-          relay_bytes_sent, has_capped_gap);
+    visit(rates, spool_windows, min_packet_size, baseless_member_count, repair_bytes_sent, relay_bytes_sent,
+          has_capped_gap);
   }
 };
 

@@ -28,12 +28,6 @@ def pytest_collection_modifyitems(config, items):
     sort_longest_first(items)
 
 
-@pytest.fixture(autouse=True)
-def select_engine(request, monkeypatch):
-    if request.node.get_closest_marker("push_engine"):
-        monkeypatch.setenv("TREECAST_ENGINE", "push")
-
-
 @pytest.fixture
 def create_cluster(tmp_path):
     """Returns a function that creates a cluster from ClusterSpec's fields. Its logs are kept in tmp_path."""

@@ -26,10 +26,10 @@ def push_small_change(cluster, limited_receivers, sender_wrapper=()):
     return [count - first_count for count, first_count in zip(counts, first_counts)]
 
 
-@pytest.mark.parametrize("engine", ["tcp", "datagram"])
+@pytest.mark.parametrize("transport", ["tcp", "datagram"])
 @pytest.mark.parametrize("limited_end", [None, "sender", "receiver"])
-def test_reuse_map_is_sent_only_if_both_ends_have_the_capability(create_cluster, monkeypatch, engine, limited_end):
-    monkeypatch.setenv("TREECAST_ENGINE", engine)
+def test_reuse_map_is_sent_only_if_both_ends_have_the_capability(create_cluster, monkeypatch, transport, limited_end):
+    monkeypatch.setenv("TREECAST_DISABLE_TCP", str(int(transport == "datagram")))
     cluster = create_cluster(1, data_path=DataPath.LOOPBACK)
 
     (fetched_bytes,) = push_small_change(

@@ -1,6 +1,5 @@
 #include "protocol/connection/datagram_connector.h"
 
-#include <cstdlib>
 #include <utility>
 
 namespace treecast {
@@ -298,11 +297,6 @@ void DatagramConnector::send_batches(TimePoint now) {
     entry.is_queued = result == SendResult::kSent;
     if (entry.is_queued) send_queue_.push_back(&entry);
   }
-}
-
-bool is_pull_engine_selected() {
-  const char* value = std::getenv("TREECAST_ENGINE");
-  return value == nullptr || std::string_view(value) != "push";
 }
 
 }  // namespace treecast

@@ -38,7 +38,4 @@ class PacketNetwork {
                                                   ConnectionId id) = 0;
 };
 
-/// True if the environment variable TREECAST_ENGINE selects the pull engine. See Environment::connector.
-bool is_pull_engine_selected();
-
 }  // namespace treecast

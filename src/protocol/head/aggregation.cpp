@@ -97,7 +97,6 @@ void compact_statistics(SubtreeStatistics& statistics) {
   const auto get_rate = [](const RateBucket& bucket) { return bucket.rate + Rate{1}; };
   compact_histogram(statistics.rates, kMaxBucketCount, get_rate);
   // The statistics must fit into a packet of kMinPacketSize.
-  compact_histogram(statistics.backlogged_rates, kMaxBucketCount / 2, get_rate);
   compact_histogram(statistics.spool_windows, kMaxBucketCount,
                     [](const SpoolWindowBucket& bucket) { return static_cast<double>(bucket.size) + 1; });
 }
@@ -206,7 +205,6 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(statistics.rates, other.statistics->rates);
   append_all(statistics.spool_windows, other.statistics->spool_windows);
   statistics.min_packet_size = std::min(statistics.min_packet_size, other.statistics->min_packet_size);
-  append_all(statistics.backlogged_rates, other.statistics->backlogged_rates);
   statistics.has_capped_gap |= other.statistics->has_capped_gap;
   statistics.baseless_member_count += other.statistics->baseless_member_count;
   statistics.repair_bytes_sent += other.statistics->repair_bytes_sent;

@@ -42,7 +42,7 @@ Duration compute_roster_transmission_time(const Announcement& announcement) {
   return kInitialRate.get_transmission_time(announcement.roster.size);
 }
 
-Announcer::Announcer(const TransferContext& context, const RepairHead& head)
+Announcer::Announcer(const TransferContext& context, const ReportHead& head)
     : context_(context), head_(head), neighbours_(find_neighbours(*context.topology, context.self)) {}
 
 void Announcer::restart() {

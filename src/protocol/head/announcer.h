@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/head/repair_head.h"
+#include "protocol/head/report_head.h"
 
 namespace treecast {
 
@@ -19,7 +19,7 @@ Duration compute_roster_transmission_time(const Announcement& announcement);
 /// Also repeats to a neighbour the notice that the sender left for it: after the verdict, until it is acknowledged.
 class Announcer {
  public:
-  Announcer(const TransferContext& context, const RepairHead& head);
+  Announcer(const TransferContext& context, const ReportHead& head);
 
   /// Call when the announcement changes.
   void restart();
@@ -56,7 +56,7 @@ class Announcer {
   void send_offer(MemberIndex member, TimePoint now);
 
   const TransferContext& context_;
-  const RepairHead& head_;
+  const ReportHead& head_;
   std::vector<MemberIndex> neighbours_;
   size_t neighbour_offer_count_ = 0;
   uint32_t round_count_ = 0;

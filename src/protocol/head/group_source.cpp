@@ -42,7 +42,7 @@ void GroupSource::poll(bool is_idle, PollTimer& timer) {
   };
   if (beacon_.sent_end != announced_end_) repeat_count_ = 0;
   if (!timer.is_due(beacon_time_ + get_interval())) return;
-  update_active_stripes(timer.now);
+  update_active_stripes();
   send_beacon(timer.now);
   announced_end_ = beacon_.sent_end;
   ++repeat_count_;
@@ -62,20 +62,14 @@ void GroupSource::send_beacon(TimePoint now) {
   context_.send_to_group(beacon_);
 }
 
-void GroupSource::update_active_stripes(TimePoint now) {
-  std::array<uint32_t, static_cast<size_t>(GroupReception::kMaxValue) + 1> masks{};
-  for (const ChildBinding& binding : role_.head.get_bindings()) {
-    const Request& request = binding.get_request();
-    if (RepairHead::is_live(binding, now) && request.role == BindingRole::kLive)
-      masks.at(static_cast<size_t>(request.reception)) |= 1U << request.stripe;
-  }
-  auto [unknown, silent, from_parent, from_other] = masks;
-  if (role_.server) {
-    for (const auto& [member, child] : role_.server->get_children()) {
-      silent |= child.group.silent_stripes;
-      from_parent |= child.group.direct_stripes;
-      from_other |= child.group.indirect_stripes;
-    }
+void GroupSource::update_active_stripes() {
+  uint32_t silent = 0;
+  uint32_t from_parent = 0;
+  uint32_t from_other = 0;
+  for (const auto& [member, child] : role_.server.get_children()) {
+    silent |= child.group.silent_stripes;
+    from_parent |= child.group.direct_stripes;
+    from_other |= child.group.indirect_stripes;
   }
   // A stripe on which no child has an opinion keeps its state.
   beacon_.active_stripes = ((beacon_.active_stripes & ~silent) | from_parent) & ~from_other & beacon_.offered_stripes;

@@ -28,7 +28,7 @@ class GroupSource {
 
  private:
   void send_beacon(TimePoint now);
-  void update_active_stripes(TimePoint now);
+  void update_active_stripes();
 
   const TransferContext& context_;
   const ParentRole& role_;

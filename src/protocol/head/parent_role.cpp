@@ -12,7 +12,7 @@ void ParentRole::handle_message(const Message& message, const Address& source_ad
     head.handle_probe(*probe, message.origin, now);
     announcer.repeat_notice(message.origin, now);
   } else if (const auto* query = std::get_if<HoldingsQuery>(&message.body)) {
-    if (server) server->handle_query(*query, message.origin, now);
+    server.handle_query(*query, message.origin, now);
     announcer.record_holdings_query(*query, message.origin, now);
   } else if (const auto* unbind = std::get_if<Unbind>(&message.body)) {
     head.handle_unbind(*unbind);
@@ -31,8 +31,8 @@ void ParentRole::poll(const ServedLog& log, PollTimer& timer) {
 }
 
 void ParentRole::serve_children(const ServedLog& log, PollTimer& timer) {
-  head.poll(log, timer);
-  if (server) server->poll(log, timer);
+  head.poll(timer);
+  server.poll(log, timer);
 }
 
 void ParentRole::collect_summaries(Summary& summary, TimePoint now) {

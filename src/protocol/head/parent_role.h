@@ -8,10 +8,11 @@ namespace treecast {
 
 /// The components that face a node's children. The sender and every receiver have the same ones.
 struct ParentRole {
-  ParentRole(const TransferContext& context, RepairHead::StateProvider get_state, PullServer::RouteProvider get_route)
-      : head(context, std::move(get_state)), collector(context, head), announcer(context, head) {
-    if (context.environment.connector) server.emplace(context, std::move(get_route));
-  }
+  ParentRole(const TransferContext& context, ReportHead::StateProvider get_state, PullServer::RouteProvider get_route)
+      : head(context, std::move(get_state)),
+        collector(context, head),
+        announcer(context, head),
+        server(context, std::move(get_route)) {}
 
   /// Handles the messages that a child sends, except reports. message.origin must be a roster member.
   void handle_message(const Message& message, const Address& source_address, TimePoint now);
@@ -21,10 +22,10 @@ struct ParentRole {
   /// Merges the children's summaries, and this node's observations of other members, into `summary`.
   void collect_summaries(Summary& summary, TimePoint now);
 
-  RepairHead head;
+  ReportHead head;
   ReportCollector collector;
   Announcer announcer;
-  std::optional<PullServer> server;  ///< With it, `head` carries only reports.
+  PullServer server;
 };
 
 }  // namespace treecast

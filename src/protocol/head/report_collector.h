@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/head/repair_head.h"
+#include "protocol/head/report_head.h"
 
 namespace treecast {
 
@@ -8,7 +8,7 @@ namespace treecast {
 /// A child that falls silent only drops out of the merged summary.
 class ReportCollector {
  public:
-  ReportCollector(const TransferContext& context, const RepairHead& head) : context_(context), head_(head) {}
+  ReportCollector(const TransferContext& context, const ReportHead& head) : context_(context), head_(head) {}
 
   /// Returns false for a report that is stale or belongs to no binding.
   bool handle_report(const Report& report, TimePoint now);
@@ -34,7 +34,7 @@ class ReportCollector {
   void send_admission(Token parent_token, Admission admission) const;
 
   const TransferContext& context_;
-  const RepairHead& head_;
+  const ReportHead& head_;
   std::vector<Part> parts_;  ///< An expired part is emptied, and kept as long as its binding to reject replays.
 };
 

@@ -52,8 +52,7 @@ PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, Liste
       listener_(std::move(listener)),
       group_(context),
       window_(replica, context.reuse_map, context.get_announcement().run_size),
-      progress_(compute_cycle_size(context.layout), context.get_announcement().group.kind != GroupKind::kNone,
-                context.is_stream(), ProgressMonitor::OverloadPolicy::kLag),
+      progress_(compute_cycle_size(context.layout), context.get_announcement().group.kind != GroupKind::kNone),
       missing_(context, replica),
       losses_(context.layout.get_stripe_count()),
       start_time_(now),
@@ -117,19 +116,18 @@ void PullFetcher::count_arrival(Range offsets, uint64_t new_size) {
   arrived_size_ += new_size;
 }
 
-bool PullFetcher::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
+void PullFetcher::handle_data(const DataHeader& header, const Payload& payload, TimePoint now) {
   const uint64_t size = payload.size;
-  if (!header.is_from_group) return false;
+  if (!header.is_from_group) return;
   context_.environment.counters.group_bytes_received += size;
   group_.handle_data(header, size, now);
   has_received_group_data_ = true;
   losses_.advance_sent_end(context_.layout.get_stripe(header.offset), header.offset + size);
   const Range offsets = accept_range({header.offset, header.offset + size});
-  if (offsets.empty()) return false;
+  if (offsets.empty()) return;
   const uint64_t new_size = replica_.adopt_payload(
       offsets.begin, payload.slice({offsets.begin - header.offset, offsets.end - header.offset}));
   count_arrival(offsets, new_size);
-  return new_size > 0;
 }
 
 void PullFetcher::handle_payload(Offset offset, const Payload& payload) {
@@ -153,7 +151,7 @@ void PullFetcher::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePo
   }
 }
 
-void PullFetcher::poll(bool is_background, bool /*is_dormant*/, PollTimer& timer) {
+void PullFetcher::poll(bool is_background, PollTimer& timer) {
   if (!needs_data()) return stop(timer.now);
   if (!puller_) puller_.emplace(context_, replica_, missing_);
   puller_->receive_records({std::bind_front(&PullFetcher::handle_payload, this), listener_.handle_skip}, timer.now);
@@ -398,10 +396,10 @@ void PullFetcher::try_other_sources(TimePoint now) {
 }
 
 // On a link that limits all traffic, the repairs of such a loss would not fit beside the group's packets.
-double PullFetcher::find_policed_loss() const {
+bool PullFetcher::is_group_policed() const {
   const double loss = group_.get_loss();
   const bool is_repaired = get_goodput() > context_.sender.rate * (1 - loss / 2);
-  return loss > kMinPolicedLoss && group_.get_estimate().cause == RateLimitCause::kLoss && is_repaired ? loss : 0;
+  return loss > kMinPolicedLoss && group_.get_estimate().cause == RateLimitCause::kLoss && is_repaired;
 }
 
 bool PullFetcher::has_capped_gap(TimePoint now) const {

@@ -4,7 +4,7 @@
 #include "protocol/pull/loss_frontier.h"
 #include "protocol/pull/neighbour_survey.h"
 #include "protocol/pull/puller.h"
-#include "protocol/receiver/fetch_engine.h"
+#include "protocol/receiver/group_listener.h"
 #include "protocol/receiver/progress_monitor.h"
 #include "protocol/receiver/receive_window.h"
 
@@ -12,7 +12,7 @@ namespace treecast {
 
 /// Takes from the group what it delivers, and pulls the rest. A member that has missed much of the group's data opens
 /// a live cursor and back-fills behind it. Without a group, it has one cursor and fetches at its own rate.
-class PullFetcher final : public FetchEngine {
+class PullFetcher {
  public:
   struct Listener {
     std::function<void(Range offsets)> handle_arrival;  ///< Of new bytes by unicast.
@@ -35,30 +35,38 @@ class PullFetcher final : public FetchEngine {
   void set_awaited_ends(std::span<const Offset> ends) { awaited_ends_ = ends; }
   /// See PullServer::RouteProvider.
   StripeRoute get_route(Offset offset, Offset reuse_end) const;
-  /// The group's loss if it may stem from a policer that passes unicast, and otherwise zero.
-  double find_policed_loss() const;
+  /// True if the group's loss may stem from a policer that passes unicast.
+  bool is_group_policed() const;
   /// Call while the member risks a violation of --min-rate. Tries the sources that may be faster than the present ones.
   void try_other_sources(TimePoint now);
 
-  bool handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override;
-  void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now) override;
-  void poll(bool is_background, bool is_dormant, PollTimer& timer) override;
-  void stop(TimePoint now) override;
+  /// Takes a packet of the group.
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now);
+  void handle_beacon(const Beacon& beacon, MemberIndex origin, TimePoint now);
+  /// `is_background`: the member catches up outside the transfer, at the catch-up rate at most.
+  void poll(bool is_background, PollTimer& timer);
+  /// Leaves the group and ends all requests.
+  void stop(TimePoint now);
 
-  bool needs_data() const override;
-  std::optional<MemberIndex> get_parent(StripeIndex stripe) const override;
-  const GroupListener& get_group() const override { return group_; }
-  Range get_live_window() const override { return window_.get_live_window(); }
-  RateEstimate get_estimate() const override;
-  Rate get_goodput() const override { return progress_.get_goodput(); }
-  bool has_small_path() const override;
-  uint32_t get_group_packet_size() const override;
-  bool is_data_expired() const override { return is_data_expired_ && needs_data(); }
-  bool is_slow() const override { return (is_offered_data_ || sample_time_ < slow_end_) && needs_data(); }
-  std::optional<Rate> get_backlogged_rate() const override { return std::nullopt; }
-  bool is_lagging() const override { return progress_.is_lagging() && needs_data(); }
-  bool has_capped_gap(TimePoint now) const override;
-  uint64_t get_fetched_byte_count() const override { return fetched_byte_count_; }
+  bool needs_data() const;
+  std::optional<MemberIndex> get_parent(StripeIndex stripe) const;
+  const GroupListener& get_group() const { return group_; }
+  Range get_live_window() const { return window_.get_live_window(); }
+  /// The rate that the member asks of the sender.
+  RateEstimate get_estimate() const;
+  Rate get_goodput() const { return progress_.get_goodput(); }
+  /// True if the path from a parent does not carry the transfer's packet size.
+  bool has_small_path() const;
+  /// The packet size that the member asks of the group.
+  uint32_t get_group_packet_size() const;
+  bool is_data_expired() const { return is_data_expired_ && needs_data(); }
+  /// True if the member's own link, CPU or disk limits its rate.
+  bool is_slow() const { return (is_offered_data_ || sample_time_ < slow_end_) && needs_data(); }
+  bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
+  /// See SubtreeStatistics::has_capped_gap.
+  bool has_capped_gap(TimePoint now) const;
+  /// Bytes received in this generation.
+  uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
 
  private:
   /// Returns the part of `offsets` that has a buffer.

@@ -17,7 +17,7 @@ struct PathSample {
   Duration delay_variation{};  ///< The mean of how far the delay both rises and falls within a sample.
 };
 
-/// Measures the delivery, delay and reordering of the packets from one parent or one group source.
+/// Measures the delivery, delay and reordering of the packets from one group source.
 /// Only differences between one-way delays are used, so the two clocks need not agree.
 ///
 /// Clock drift and a growing queue both raise the one-way delay, but only a queue raises the round-trip time. While
@@ -25,7 +25,7 @@ struct PathSample {
 /// rate, which also absorbs a standing queue.
 class PathMonitor {
  public:
-  /// Takes a heartbeat or beacon.
+  /// Takes a beacon.
   void record_message(Timestamp timestamp, TimePoint now);
   /// Ignores a packet whose timestamp does not fit the messages' clock: a replay, or another source's with the same
   /// tag.
@@ -37,7 +37,6 @@ class PathMonitor {
   /// Returns the latest complete sample, once.
   std::optional<PathSample> take_sample();
 
-  Timestamp get_latest_timestamp() const { return latest_timestamp_; }
   /// The lost fraction of the last thousand or so packets.
   double get_loss() const { return loss_; }
   /// How long to wait before a gap counts as loss.

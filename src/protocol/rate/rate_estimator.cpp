@@ -1,6 +1,5 @@
 #include "protocol/rate/rate_estimator.h"
 
-#include <array>
 #include <cmath>
 
 namespace treecast {
@@ -13,11 +12,9 @@ constexpr Duration kLongPeriod = 600ms;
 /// A rate that exceeds its average by this factor is still multiplying.
 constexpr double kRampFactor = 1.5;
 
-constexpr Duration kBackfillDelayTarget = 500us;
-constexpr Duration kSourceDelayTarget = 1ms;
-constexpr Duration kRelayDelayTarget = 6ms;
+constexpr Duration kPushDelayTarget = 1ms;
 constexpr Duration kStreamDelayTarget = 15ms;
-/// An episode of the sender's own paths lasts until the queue is nearly empty, as far as jitter lets that be seen.
+/// A push's episode lasts until the queue is nearly empty, as far as jitter lets that be seen.
 constexpr Duration kMaxHysteresis = 2ms;
 constexpr double kMaxDrainShare = 0.25;
 /// Added over an episode's first second, because a queue that lasts is being refilled by other traffic.
@@ -43,14 +40,6 @@ constexpr double kPeakGrowthPerSecond = 0.03;
 /// An overload lowers the peak gradually, because a pause of the host looks like a short one.
 constexpr Duration kPeakDecayPeriod = 1s;
 
-/// Each sample moves the estimate towards the fair rate, by at most kMaxDrainShare, or upwards into a queue by this.
-constexpr double kMaxCongestedBalance = 1.1;
-constexpr double kBalanceExponent = 0.7;
-
-Rate get_min_rate(TrafficClass traffic_class) {
-  return traffic_class == TrafficClass::kBackfill ? kProgressRate : kLowestRate;
-}
-
 }  // namespace
 
 RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
@@ -58,47 +47,27 @@ RateEstimator::RateEstimator(TrafficClass traffic_class, double share)
       share_(share),
       estimate_{kInitialRate * share},
       headroom_(kMaxHeadroom),
-      gain_(1 + kMaxHeadroom),
       random_loss_(kInitialRandomLoss),
       max_random_loss_(kInitialRandomLoss),
       low_loss_rate_(estimate_.rate) {}
 
-void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size, const SiblingPaths& siblings) {
+void RateEstimator::add_sample(const PathSample& sample, uint32_t packet_size) {
   update_averages(sample);
   const bool is_lossy = detect_excess_loss(sample, packet_size);
   const Duration delay_target = compute_delay_target(sample, packet_size);
-  const bool is_draining = congested_time_ > 0s && traffic_class_ == TrafficClass::kSource;
+  const bool is_draining = congested_time_ > 0s && traffic_class_ == TrafficClass::kPush;
   const Duration hysteresis = is_draining ? std::min(delay_target * 3 / 4, kMaxHysteresis) : 0s;
   const bool has_queue = sample.queueing_delay > delay_target - hysteresis;
-  // The lowest peak of any stripe would otherwise limit the member.
-  if (!peak_rate_.is_zero()) peak_rate_ = std::max(peak_rate_, siblings.mean_sent_rate);
   const bool should_yield = update_peak(sample, has_queue, is_lossy);
   is_delay_persistent_ = has_queue && !should_yield;
 
-  const double fair_factor =
-      siblings.fair_rate.is_zero() ? 1 : std::pow(siblings.fair_rate / (delivered_rate_ + Rate{1}), kBalanceExponent);
-  const double balance = std::clamp(fair_factor, 1 / (1 + kMaxDrainShare), 1 + kMaxDrainShare);
   if (is_lossy || (has_queue && should_yield)) {
-    decrease_rate(sample, delay_target, is_lossy ? RateLimitCause::kLoss : RateLimitCause::kQueueing,
-                  std::min(balance, kMaxCongestedBalance));
+    decrease_rate(sample, delay_target, is_lossy ? RateLimitCause::kLoss : RateLimitCause::kQueueing);
   } else {
-    increase_rate(sample.arrival_interval, balance);
+    increase_rate(sample.arrival_interval);
   }
-  update_random_loss(sample.arrival_interval, has_queue, siblings);
+  update_random_loss(sample.arrival_interval, has_queue);
   overload_.update(get_passed_rate() < sent_rate_ * kOverloadShare, sample.arrival_interval);
-}
-
-void RateEstimator::change_path(TrafficClass traffic_class, bool may_be_faster, Rate mean_sent_rate) {
-  traffic_class_ = traffic_class;
-  // Below the minimum, a path would yield no sample before the next change of the parent, and so never speed up.
-  const Rate initial_rate = std::max(mean_sent_rate * (1 + kMaxDrainShare), get_min_rate(traffic_class) * share_);
-  if (!mean_sent_rate.is_zero()) estimate_.rate = std::min(estimate_.rate, initial_rate);
-  if (may_be_faster) headroom_ = std::max(headroom_, kMaxDrainShare);
-}
-
-void RateEstimator::assume_rate(Rate rate) {
-  *this = RateEstimator(traffic_class_, share_);
-  estimate_.rate = std::max(rate, kLowestRate) * share_;
 }
 
 void RateEstimator::update_averages(const PathSample& sample) {
@@ -124,32 +93,25 @@ bool RateEstimator::detect_excess_loss(const PathSample& sample, uint32_t packet
   return excess_gap_count_ == threshold;
 }
 
-void RateEstimator::update_random_loss(Duration interval, bool has_queue, const SiblingPaths& siblings) {
-  const Rate mean_sent_rate = siblings.mean_sent_rate.is_zero() ? sent_rate_ : siblings.mean_sent_rate;
+void RateEstimator::update_random_loss(Duration interval, bool has_queue) {
   const bool has_loss_ended = loss_ < random_loss_ / 4;
-  if (loss_ < kInitialRandomLoss) low_loss_rate_ = mean_sent_rate;
-  // Siblings that have passed the test below raise the mean, so that a path that missed it could never pass.
-  // They may have mistaken congestion for random loss, so a path adopts no loss that would be an overload.
-  if (sent_rate_ < mean_sent_rate * 0.5)
-    random_loss_ = std::max(random_loss_, std::min(siblings.max_random_loss, 1 - kOverloadShare));
+  if (loss_ < kInitialRandomLoss) low_loss_rate_ = sent_rate_;
   max_random_loss_ = std::max(max_random_loss_, random_loss_);
   if (!has_loss_ended && (has_queue || sent_rate_ >= episode_rate_)) return;
   random_loss_ = update_average(random_loss_, loss_, interval, kLongPeriod);
   // Paths that share a policer each see a loss that hardly depends on their own rate, and would tolerate ever more.
-  // A high loss therefore counts as random only if it remains at half the rate of all of the member's paths.
-  if (has_loss_ended || mean_sent_rate < std::max(low_loss_rate_ * 0.5, kLowestRate * (2 * share_)))
+  // A high loss therefore counts as random only if it remains at half the rate.
+  if (has_loss_ended || sent_rate_ < std::max(low_loss_rate_ * 0.5, kLowestRate * (2 * share_)))
     max_random_loss_ = std::clamp(random_loss_ * 1.25, kInitialRandomLoss, kMaxRandomLoss);
   random_loss_ = std::min(random_loss_, max_random_loss_);
 }
 
 Duration RateEstimator::compute_delay_target(const PathSample& sample, uint32_t packet_size) const {
-  const std::array<Duration, 4> targets{kBackfillDelayTarget, kSourceDelayTarget, kRelayDelayTarget,
-                                        kStreamDelayTarget};
   // On a slow link, a full packet takes visibly longer than the small ones that set the base delay.
   const Duration packet_time = std::max(delivered_rate_ * (1 / share_), kLowestRate).get_transmission_time(packet_size);
   // Where a delayed packet holds up the following ones, consecutive delays differ little, but none is near the base.
   const Duration noise = std::max(sample.jitter, sample.delay_variation - kBatchTime / 2);
-  return targets.at(static_cast<size_t>(traffic_class_)) + 2 * (noise + packet_time);
+  return (traffic_class_ == TrafficClass::kPush ? kPushDelayTarget : kStreamDelayTarget) + 2 * (noise + packet_time);
 }
 
 bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool is_lossy) {
@@ -168,7 +130,6 @@ bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool i
   if (peak_rate_.is_zero()) return false;
 
   peak_rate_ = std::max(peak_rate_, sustained_rate_);
-  if (traffic_class_ == TrafficClass::kBackfill) return true;
   // Behind other traffic's queue, the peak may be far below the capacity. It rises until an overload corrects it.
   if (has_queue && passed_rate < peak_rate_ * std::sqrt(kMinPeakShare)) {
     peak_rate_ =
@@ -177,8 +138,7 @@ bool RateEstimator::update_peak(const PathSample& sample, bool has_queue, bool i
   return passed_rate > peak_rate_ * kMinPeakShare;
 }
 
-void RateEstimator::decrease_rate(const PathSample& sample, Duration delay_target, RateLimitCause cause,
-                                  double balance) {
+void RateEstimator::decrease_rate(const PathSample& sample, Duration delay_target, RateLimitCause cause) {
   if (congested_time_ == 0s) episode_rate_ = get_passed_rate();
   congested_time_ += sample.arrival_interval;
   const Duration excess_delay = std::max<Duration>(sample.queueing_delay - delay_target / 2, 0s);
@@ -187,17 +147,15 @@ void RateEstimator::decrease_rate(const PathSample& sample, Duration delay_targe
   // Going well below the passed rate tests whether the tolerated loss is random.
   if (cause == RateLimitCause::kLoss) drain_share += get_tolerated_loss() / 2 + 2 * kLossMargin;
   const Rate rate = get_passed_rate() * (1 - std::min(drain_share, kMaxDrainShare));
-  estimate_ = {std::max(rate * balance, get_min_rate(traffic_class_) * share_), cause};
-  gain_ = rate / (sent_rate_ + Rate{1});
+  estimate_ = {std::max(rate, kLowestRate * share_), cause};
   const Duration interval = std::min(sample.arrival_interval, kHeadroomDoublingTime);
   headroom_ = std::max(headroom_ / std::exp2(to_seconds(interval) / to_seconds(kHeadroomHalvingTime)), kMinHeadroom);
 }
 
-void RateEstimator::increase_rate(Duration interval, double balance) {
+void RateEstimator::increase_rate(Duration interval) {
   congested_time_ = {};
-  const Rate rate = std::min(sent_rate_, get_passed_rate()) * (balance + headroom_);
+  const Rate rate = std::min(sent_rate_, get_passed_rate()) * (1 + headroom_);
   estimate_.rate = std::min(std::max(rate, estimate_.rate), kUnlimitedRate);
-  gain_ = 1 + headroom_;
   headroom_ *= std::exp2(std::min(to_seconds(interval) / to_seconds(kHeadroomDoublingTime), 1.0));
   if (headroom_ < kMaxHeadroom) return;
   headroom_ = kMaxHeadroom;

@@ -43,7 +43,7 @@ uint32_t GroupListener::handle_beacon(const Beacon& beacon, MemberIndex origin, 
   }
   auto entry = sources_.find(beacon.path_tag);
   if (entry == sources_.end() || origin < entry->second.origin) {
-    const RateEstimator estimator(context_.is_stream() ? TrafficClass::kStream : TrafficClass::kSource,
+    const RateEstimator estimator(context_.is_stream() ? TrafficClass::kStream : TrafficClass::kPush,
                                   origin == kSenderIndex ? 1 : 1.0 / context_.layout.get_stripe_count());
     entry = sources_.insert_or_assign(beacon.path_tag, Source{origin, beacon, estimator}).first;
   } else if (origin != entry->second.origin || !is_after(beacon.timestamp, entry->second.beacon.timestamp)) {

@@ -12,9 +12,7 @@ std::optional<SessionKey> find_session_key(const Message& message) {
     return SessionKey{request->revision / Announcement::kRevisionsPerGeneration, request->roster_tag};
   if (const auto* query = std::get_if<HoldingsQuery>(&message.body))
     return SessionKey{query->revision / Announcement::kRevisionsPerGeneration, query->roster_tag};
-  const auto* probe = std::get_if<Probe>(&message.body);
-  if (probe == nullptr || probe->generation == 0) return std::nullopt;
-  return SessionKey{probe->generation, probe->roster_tag};
+  return std::nullopt;
 }
 
 HeldTransfer::HeldTransfer(const ReceiverContext& context, const Vote& vote, const StoredTransfer& stored,
@@ -85,13 +83,11 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
   } else {
     poll_limiter_.record_activity(now);
   }
-  if (std::holds_alternative<Unbind>(message.body)) {
-    for (SelectionServer& server : servers_) server.handle_message(message, source_address, now);
-  }
   if (const std::optional<SessionKey> key = find_session_key(message); key && key != get_key()) {
     const auto server = std::ranges::find(servers_, *key, &SelectionServer::get_key);
-    if (server != servers_.end()) return server->handle_message(message, source_address, now);
-    if (key->roster_tag != roster_tag_) return;
+    const auto* query = std::get_if<HoldingsQuery>(&message.body);
+    if (server != servers_.end() && query) server->handle_query(*query, message.origin, now);
+    if (server != servers_.end() || key->roster_tag != roster_tag_) return;
   }
   const auto* notice = std::get_if<Signed<Notice>>(&message.body);
   if (notice != nullptr && notice->value.reason == EjectionReason::kRemoved)

@@ -17,7 +17,7 @@ struct ReceiverContext : StateFollower::Inputs {
   ReplicaStore& replicas;
 };
 
-/// Returns the key of the session that has sent a Request, or a Probe after the verdict.
+/// Returns the key of the session that has sent a Request or a HoldingsQuery.
 std::optional<SessionKey> find_session_key(const Message& message);
 
 /// One transfer at a receiver: its replica, and once the roster is known its session.

@@ -6,7 +6,6 @@
 #include "protocol/head/aggregation.h"
 #include "protocol/identity/statements.h"
 #include "protocol/pull/pull_fetcher.h"
-#include "protocol/receiver/fetcher.h"
 #include "protocol/stream/archives.h"
 
 namespace treecast {
@@ -23,15 +22,6 @@ void remove_member(Summary& summary, MemberIndex member) {
   std::erase_if(summary.registrations, is_about_member);
   std::erase_if(summary.faults, is_about_member);
   std::erase_if(summary.receipts, is_about_member);
-}
-
-/// The offset from which `replica` can serve all of its durable bytes.
-Offset find_served_begin(const Replica& replica) {
-  const ReplicaStatus& status = replica.get_status();
-  for (const Range range : replica.get_available().get_ranges()) {
-    if (range.end >= status.durable_end) return range.begin < status.durable_end ? range.begin : status.retained_begin;
-  }
-  return status.retained_begin;
 }
 
 bool has_site_child_in_group(const TransferContext& context, const PullServer& server) {
@@ -51,9 +41,13 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       sender_key_(inputs.topology->roster.find_public_key(inputs.self)
                       ? find_signer(inputs.announcement, inputs.verifier)
                       : std::nullopt),
-      fetcher_(create_fetcher(now)),
+      fetcher_(
+          std::make_unique<PullFetcher>(context_, replica_,
+                                        PullFetcher::Listener{std::bind_front(&MemberSession::forward_to_gateway, this),
+                                                              std::bind_front(&MemberSession::handle_skip, this)},
+                                        now)),
       parent_role_(context_, std::bind_front(&MemberSession::get_head_state, this),
-                   std::bind_front(&PullFetcher::get_route, pull_fetcher_.get())),
+                   std::bind_front(&PullFetcher::get_route, fetcher_.get())),
       late_joiner_(context_, replica_, inputs.verifier),
       stream_follower_(context_, replica_, now),
       claimant_(context_, inputs.vote),
@@ -65,13 +59,6 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
 }
 
 MemberSession::~MemberSession() = default;
-
-FetchEngine& MemberSession::create_fetcher(TimePoint now) {
-  if (!context_.environment.connector) return *(push_fetcher_ = std::make_unique<Fetcher>(context_, replica_, now));
-  PullFetcher::Listener listener{std::bind_front(&MemberSession::forward_to_gateway, this),
-                                 std::bind_front(&MemberSession::handle_skip, this)};
-  return *(pull_fetcher_ = std::make_unique<PullFetcher>(context_, replica_, std::move(listener), now));
-}
 
 void MemberSession::update_announcement(const Signed<Announcement>& announcement) {
   context_.signed_announcement = announcement;
@@ -86,31 +73,24 @@ void MemberSession::handle_message(const Message& message, const Address& source
     return;
   }
   group_key_.handle_message(message);
-  if (pull_fetcher_) pull_fetcher_->handle_message(message, now);
+  fetcher_->handle_message(message, now);
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     handle_heartbeat(*heartbeat, origin, now);
   } else if (const auto* beacon = std::get_if<Beacon>(&message.body)) {
-    fetcher_.handle_beacon(*beacon, origin, now);
+    fetcher_->handle_beacon(*beacon, origin, now);
   } else if (const auto* skip = std::get_if<Skip>(&message.body)) {
     handle_skip(*skip);
   } else if (const auto* probe = std::get_if<MtuProbe>(&message.body)) {
-    if (push_fetcher_) push_fetcher_->handle_mtu_probe(*probe);
     if (report_uplink_) report_uplink_->handle_mtu_probe(*probe);
   } else if (const auto* admission = std::get_if<Admission>(&message.body)) {
     handle_admission(*admission);
   } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
-    if (push_fetcher_) push_fetcher_->handle_offer(origin);
-    if (report_uplink_) report_uplink_->handle_offer(origin);
-    // The offer may predate a move to the sender, and no other parent could do better.
-    if (report_uplink_ && offer->is_unreported && report_uplink_->get_binding().get_parent() != kSenderIndex)
-      report_uplink_->distrust_parent();
+    if (report_uplink_) report_uplink_->handle_offer(*offer, origin);
   } else if (const auto* report = std::get_if<Report>(&message.body)) {
     if (parent_role_.collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
     parent_role_.announcer.store_notice(*notice);
   } else {
-    if (const auto* child_probe = std::get_if<Probe>(&message.body); child_probe && push_fetcher_)
-      push_fetcher_->handle_probe(*child_probe, origin, now);
     late_joiner_.handle_message(message, now);
     if (origin != kSenderIndex) parent_role_.handle_message(message, source_address, now);
   }
@@ -123,13 +103,11 @@ void MemberSession::handle_data(const DataHeader& header, const Payload& payload
     handle_data(header, payload.slice({0, run_size}), now);
     return handle_data(rest, payload.slice({run_size, payload.size}), now);
   }
-  if (context_.get_announcement().is_fenced || !fetcher_.handle_data(header, payload, now)) return;
-  parent_role_.head.handle_arrival({header.offset, header.offset + payload.size});
-  if (!header.is_from_group) forward_to_gateway({header.offset, header.offset + payload.size});
+  if (!context_.get_announcement().is_fenced) fetcher_->handle_data(header, payload, now);
 }
 
 void MemberSession::forward_to_gateway(Range offsets) {
-  if (gateways_.empty() || offsets.begin < fetcher_.get_live_window().begin) return;
+  if (gateways_.empty() || offsets.begin < fetcher_->get_live_window().begin) return;
   const auto gateway = gateways_.find(context_.layout.get_stripe(offsets.begin));
   if (gateway != gateways_.end()) gateway->second.forward_data(offsets);
 }
@@ -145,14 +123,10 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
     replica_.release(is_concluded ? kMaxOffset : context_.sender.release_offset);
   }
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
-  if (push_fetcher_)
-    push_fetcher_->set_child_in_group(fetcher_.is_lagging() && parent_role_.head.has_child_in_group(timer.now));
-  if (pull_fetcher_)
-    pull_fetcher_->set_child_in_group(fetcher_.is_lagging() && has_site_child_in_group(context_, *parent_role_.server));
-  if (pull_fetcher_) pull_fetcher_->set_awaited_ends(parent_role_.server->get_awaited_ends());
-  fetcher_.poll(is_background, is_dormant(timer.now), timer);
+  fetcher_->set_child_in_group(fetcher_->is_lagging() && has_site_child_in_group(context_, parent_role_.server));
+  fetcher_->set_awaited_ends(parent_role_.server.get_awaited_ends());
+  fetcher_->poll(is_background, timer);
   poll_gateways(timer);
-  if (push_fetcher_) parent_role_.head.set_backfill_rate(push_fetcher_->get_spare_rate());
   if (makes_offers) {
     parent_role_.poll({replica_, find_served_end(timer.now)}, timer);
   } else {
@@ -164,14 +138,13 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
 // A member that held the log before this run, such as a canary, would send what the others can reuse.
 Offset MemberSession::find_served_end(TimePoint now) const {
   const bool is_sender_reading = context_.is_active() && now - contact_time_ < kContactTimeout;
-  if (!pull_fetcher_ || context_.is_stream() || !is_sender_reading || fetcher_.get_fetched_byte_count() > 0)
-    return kMaxOffset;
+  if (context_.is_stream() || !is_sender_reading || fetcher_->get_fetched_byte_count() > 0) return kMaxOffset;
   const Offset map_end = context_.reuse_map.get_end();
   return std::min(context_.sender.sent_end, map_end < context_.sender.reuse_end ? map_end : kMaxOffset);
 }
 
 void MemberSession::stop(TimePoint now) {
-  fetcher_.stop(now);
+  fetcher_->stop(now);
   close_report_uplink();
 }
 
@@ -184,10 +157,10 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
   TransferSnapshot snapshot =
       build_transfer_snapshot(context_.get_announcement(), replica_.get_status(), notice_, now - contact_time_);
   snapshot.topology = context_.topology;
-  snapshot.receive_rate = fetcher_.needs_data() ? fetcher_.get_goodput() : Rate{};
-  snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : fetcher_.get_estimate().cause;
+  snapshot.receive_rate = fetcher_->needs_data() ? fetcher_->get_goodput() : Rate{};
+  snapshot.cause = is_awaiting_release() ? RateLimitCause::kSpoolWindow : fetcher_->get_estimate().cause;
   if (is_spool_unread()) snapshot.cause = RateLimitCause::kSpoolUnread;
-  snapshot.is_lagging = fetcher_.is_lagging();
+  snapshot.is_lagging = fetcher_->is_lagging();
   snapshot.stream = context_.sender.stream;
   if (context_.statement_time != kInfinitePast) snapshot.statement_age = now - context_.statement_time;
   snapshot.lag = now - stream_follower_.get_complete_time();
@@ -195,18 +168,16 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
   std::set<MemberIndex> parents;
   if (report_uplink_) parents.insert(report_uplink_->get_binding().get_parent());
   for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
-    const std::optional<MemberIndex> parent = fetcher_.get_parent(stripe);
+    const std::optional<MemberIndex> parent = fetcher_->get_parent(stripe);
     if (!parent) continue;
     parents.insert(*parent);
-    if (fetcher_.needs_data() && !fetcher_.get_group().is_receiving(stripe)) ++snapshot.relayed_stripe_count;
+    if (fetcher_->needs_data() && !fetcher_->get_group().is_receiving(stripe)) ++snapshot.relayed_stripe_count;
   }
   std::set<MemberIndex> children;
   for (const ChildBinding& binding : parent_role_.head.get_bindings()) {
-    if (RepairHead::is_live(binding, now)) children.insert(binding.get_member());
+    if (binding.is_live(now)) children.insert(binding.get_member());
   }
-  if (parent_role_.server) {
-    for (const MemberIndex member : parent_role_.server->list_clients()) children.insert(member);
-  }
+  for (const MemberIndex member : parent_role_.server.list_clients()) children.insert(member);
   snapshot.parents.assign(parents.begin(), parents.end());
   snapshot.children.assign(children.begin(), children.end());
   return snapshot;
@@ -214,9 +185,8 @@ TransferSnapshot MemberSession::get_snapshot(TimePoint now) const {
 
 void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex origin, TimePoint now) {
   SenderState& sender = context_.sender;
-  const bool is_authentic = (report_uplink_ && report_uplink_->handle_heartbeat(heartbeat, origin, now)) ||
-                            (push_fetcher_ && push_fetcher_->handle_heartbeat(heartbeat, origin, now));
-  if (is_authentic && heartbeat.is_reply && pull_fetcher_) pull_fetcher_->handle_reply(heartbeat, origin, now);
+  const bool is_authentic = report_uplink_ && report_uplink_->handle_heartbeat(heartbeat, origin, now);
+  if (is_authentic && heartbeat.is_bound()) fetcher_->handle_reply(heartbeat, origin, now);
   if (!is_authentic || heartbeat.sender.generation != sender.generation) return;
   if (!context_.is_active()) contact_time_ = now;
   if (heartbeat.sender.tick > sender.tick) {
@@ -259,13 +229,13 @@ void MemberSession::handle_skip(const Skip& skip) {
 }
 
 void MemberSession::poll_gateways(PollTimer& timer) {
-  for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_.get_group_packet_size(), timer);
+  for (auto& [stripe, gateway] : gateways_) gateway.poll(replica_, fetcher_->get_group_packet_size(), timer);
   if (context_.get_announcement().group.kind == GroupKind::kNone || timer.now < gateway_check_time_) return;
   gateway_check_time_ = timer.now + 20ms;
   for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
-    const MemberIndex parent = fetcher_.get_parent(stripe).value_or(context_.self);
+    const MemberIndex parent = fetcher_->get_parent(stripe).value_or(context_.self);
     const bool is_site_root = parent == kSenderIndex || context_.get_site(parent) != context_.get_site(context_.self);
-    if (is_site_root && fetcher_.get_group().needs_gateway(stripe, timer.now) && !is_dormant(timer.now) &&
+    if (is_site_root && fetcher_->get_group().needs_gateway(stripe, timer.now) && !is_dormant(timer.now) &&
         !group_key_.is_missing()) {
       gateways_.try_emplace(stripe, context_, parent_role_, stripe);
     } else {
@@ -289,21 +259,24 @@ void MemberSession::poll_reports(PollTimer& timer) {
     const bool hears_sender = *has_unordered_path_ && timer.now < context_.tick_time + kContactTimeout;
     if (!report_uplink_ || !(has_report_path(timer.now) || hears_sender)) return close_report_uplink();
   }
-  if (!report_uplink_) report_uplink_.emplace(context_, replica_.get_received(), 0, BindingRole::kReport);
+  if (!report_uplink_) report_uplink_.emplace(context_);
   const bool is_idle = update_idleness(timer.now);
-  const double policed_loss = pull_fetcher_ ? pull_fetcher_->find_policed_loss() : 0;
-  report_uplink_->poll({.is_dormant = is_dormant(timer.now), .is_idle = is_idle, .group_loss = policed_loss}, timer);
-  reporter_.update_rate(fetcher_.get_estimate().rate);
+  report_uplink_->poll({.received_end = replica_.get_received().get_upper_bound(),
+                        .is_group_policed = fetcher_->is_group_policed(),
+                        .is_dormant = is_dormant(timer.now),
+                        .is_idle = is_idle},
+                       timer);
+  reporter_.update_rate(fetcher_->get_estimate().rate);
   const ParentBinding& binding = report_uplink_->get_binding();
   group_key_.poll(binding.get_parent(), timer);
-  if (pull_fetcher_ && binding.get_state() == ParentBinding::State::kBound)
-    pull_fetcher_->set_packet_size(binding.get_packet_size(), binding.is_packet_size_final());
+  if (binding.get_state() == ParentBinding::State::kBound)
+    fetcher_->set_packet_size(binding.get_packet_size(), binding.is_packet_size_final());
   const Duration interval = is_dormant(timer.now) ? kDormantInterval
                             : is_idle             ? kMaxRenewalInterval
                                                   : kHeartbeatInterval;
   const bool is_report_due = reporter_.is_due(binding, interval, timer);
   // A full link drops the parent's replies, which suspends the reports but must not restart the floor's window.
-  const bool is_measurement_due = pull_fetcher_ && fetcher_.is_slow() && binding.get_silence(timer.now) > kOverdueDelay;
+  const bool is_measurement_due = fetcher_->is_slow() && binding.get_silence(timer.now) > kOverdueDelay;
   if (!is_report_due && !is_measurement_due) return;
 
   spool_full_.update(is_spool_unread(), timer.now);
@@ -312,12 +285,10 @@ void MemberSession::poll_reports(PollTimer& timer) {
   const uint64_t local_byte_count = status.seeded_byte_count + status.reused_byte_count;
   const bool is_writable = status.spool_state == SpoolState::kWritable;
   rate_floor_.update(
-      {.fetched_size = fetcher_.get_fetched_byte_count() + local_byte_count,
+      {.fetched_size = fetcher_->get_fetched_byte_count() + local_byte_count,
        .stored_size = status.durable_end + replica_.get_stored().count_values({status.consumed_end, kMaxOffset})},
-      is_writable && (fetcher_.is_slow() || (push_fetcher_ && push_fetcher_->has_lossy_link(timer.now))),
-      is_writable && push_fetcher_ && push_fetcher_->is_group_retry_undecided(timer.now), timer.now);
-  if (rate_floor_.is_at_risk() && push_fetcher_) push_fetcher_->retry_group(timer.now);
-  if (rate_floor_.is_at_risk() && pull_fetcher_) pull_fetcher_->try_other_sources(timer.now);
+      is_writable && fetcher_->is_slow(), timer.now);
+  if (rate_floor_.is_at_risk()) fetcher_->try_other_sources(timer.now);
   if (!is_report_due) return;
   Summary summary = build_own_summary(timer.now);
   if (authenticator_) authenticator_->authenticate_summary(summary, status.first_offset, timer.now);
@@ -340,7 +311,8 @@ bool MemberSession::update_idleness(TimePoint now) {
 Summary MemberSession::collect_child_summaries(const ParentBinding& binding, TimePoint now) {
   // A parent that is later in the stripe's order and detached may be a descendant, so summaries would circulate.
   const MemberIndex parent = binding.get_parent();
-  const bool is_in_order = parent == kSenderIndex || context_.topology->plan.precedes(0, parent, context_.self);
+  const bool is_in_order =
+      parent == kSenderIndex || context_.topology->plan.precedes(kReportStripe, parent, context_.self);
   Summary summary;
   if (is_in_order || binding.get_head_state().is_attached) parent_role_.collect_summaries(summary, now);
   remove_member(summary, context_.self);
@@ -360,62 +332,37 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
     fault->detail = abbreviate_detail(fault->detail);
     summary.faults.push_back(std::move(*fault));
   }
-  if (!fetcher_.needs_data()) return summary;
+  if (!fetcher_->needs_data()) return summary;
 
-  const RateEstimate estimate = fetcher_.get_estimate();
+  const RateEstimate estimate = fetcher_->get_estimate();
   const ReplicaStatus& status = replica_.get_status();
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
-    summary.statistics->has_capped_gap = fetcher_.has_capped_gap(now);
+    summary.statistics->has_capped_gap = fetcher_->has_capped_gap(now);
     summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
-    if (const std::optional<Rate> rate = fetcher_.get_backlogged_rate())
-      summary.statistics->backlogged_rates.push_back({*rate, 1, context_.self, estimate.cause});
   }
-  summary.statistics->min_packet_size = fetcher_.get_group_packet_size();
+  summary.statistics->min_packet_size = fetcher_->get_group_packet_size();
   const auto add_condition = [&](Condition condition, bool is_true) {
     if (is_true) summary.conditions.push_back({{Range::from_value(context_.self)}, condition});
   };
-  add_condition(Condition::kNoGroupData, fetcher_.get_group().is_silent(gateways_.size(), now));
-  add_condition(Condition::kLagging, fetcher_.is_lagging());
-  add_condition(Condition::kSmallPackets, fetcher_.has_small_path());
+  add_condition(Condition::kNoGroupData, fetcher_->get_group().is_silent(gateways_.size(), now));
+  add_condition(Condition::kLagging, fetcher_->is_lagging());
+  add_condition(Condition::kSmallPackets, fetcher_->has_small_path());
   add_condition(Condition::kSpoolUnread, is_spool_unread());
   add_condition(Condition::kAwaitingRelease, is_awaiting_release());
   return summary;
 }
 
-std::optional<HeadState> MemberSession::get_head_state(const Probe& probe, TimePoint now) const {
+std::optional<HeadState> MemberSession::get_head_state(TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
   if (status.failure) return std::nullopt;
   if (status.is_aborted(context_.get_announcement().phase)) {
     // The children's votes confirm the cancellation.
-    if (probe.role != BindingRole::kReport || !report_uplink_) return std::nullopt;
+    if (!report_uplink_) return std::nullopt;
     return HeadState{.is_attached = has_report_path(now)};
   }
-  if (!push_fetcher_) {
-    return HeadState{.is_attached = context_.makes_offers && has_report_path(now),
-                     .is_slow = is_ejected() && fetcher_.needs_data()};
-  }
-  const RangeSet& available = replica_.get_available();
-  const bool is_live = status.live_range && probe.needed_offset >= status.live_range->begin;
-  const Offset begin = is_live ? status.live_range->begin : find_served_begin(replica_);
-  // Only a child whose base lacks skipped bytes waits for their verification here.
-  const RangeSet& skipped = context_.select_reuse_map(probe.needed_offset, probe.literal_end).get_ranges();
-  Offset end = available.get_contiguous_end(
-      available.contains_value(probe.needed_offset) ? std::max(begin, probe.needed_offset) : begin);
-  if (skipped.contains_value(end)) end = std::max(end, is_live ? status.live_range->end : status.consumed_end);
-  do {
-    end = context_.layout.find_first_missing(probe.stripe, available, skipped.get_contiguous_end(end));
-  } while (skipped.contains_value(end) && end < available.get_upper_bound());
-  // Behind a site cap, back-fill may get 2% of the rate, so a child's live cursor must not wait for it.
-  const bool is_in_capped_gap = status.live_range && !is_live && probe.role == BindingRole::kLive &&
-                                context_.is_behind_site_cap(kSenderIndex) && probe.is_replacement_entry;
-  return HeadState{
-      .available = {begin, std::min(end, std::max(available.get_upper_bound(), begin))},
-      .leading_end =
-          push_fetcher_->find_leading_end(status.live_range && !is_live ? BindingRole::kBackfill : BindingRole::kLive),
-      .is_attached = context_.makes_offers && has_report_path(now),
-      .is_slow = push_fetcher_->is_slow_head() || (is_ejected() && fetcher_.needs_data()) || is_in_capped_gap,
-      .is_partitioned = probe.role != BindingRole::kReport && push_fetcher_->is_partitioned(probe.stripe, now)};
+  return HeadState{.is_attached = context_.makes_offers && has_report_path(now),
+                   .is_ejected = is_ejected() && fetcher_->needs_data()};
 }
 
 std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
@@ -432,8 +379,8 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
         fmt::format("0.0 Mbit/s is below --min-rate {:.1f} Mbit/s (a storage job has been blocked for {:.0f} s)",
                     announcement.min_rate.to_mbit(), to_seconds(stall_time))};
   }
-  if (!fetcher_.needs_data()) return std::nullopt;
-  if (fetcher_.is_data_expired() && replica_.get_status().is_open && !replica_.get_status().is_loading) {
+  if (!fetcher_->needs_data()) return std::nullopt;
+  if (fetcher_->is_data_expired() && replica_.get_status().is_open && !replica_.get_status().is_loading) {
     return Fault{
         context_.self, EjectionReason::kDataExpired,
         fmt::format("no reachable node retains content offset {}", replica_.get_status().durable_content_size)};
@@ -444,7 +391,7 @@ std::optional<Fault> MemberSession::find_fault(TimePoint now) const {
   if (const std::optional<Rate>& rate = rate_floor_.get_violation()) {
     return Fault{context_.self, EjectionReason::kBelowRateFloor,
                  fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (limit: {})", rate->to_mbit(),
-                             announcement.min_rate.to_mbit(), to_string(fetcher_.get_estimate().cause))};
+                             announcement.min_rate.to_mbit(), to_string(fetcher_->get_estimate().cause))};
   }
   return std::nullopt;
 }

@@ -5,18 +5,16 @@
 #include "protocol/identity/summary_authenticator.h"
 #include "protocol/receiver/claimant.h"
 #include "protocol/receiver/rate_floor_monitor.h"
+#include "protocol/receiver/report_uplink.h"
 #include "protocol/receiver/reporter.h"
 #include "protocol/receiver/site_gateway.h"
 #include "protocol/receiver/tick_monitor.h"
 #include "protocol/receiver/transfer_snapshot.h"
-#include "protocol/receiver/uplink.h"
 #include "protocol/stream/late_joiner.h"
 #include "protocol/stream/stream_follower.h"
 
 namespace treecast {
 
-class FetchEngine;
-class Fetcher;
 class PullFetcher;
 
 /// One receiver's part in one generation of a transfer. Connects fetching, serving children and reporting.
@@ -46,7 +44,7 @@ class MemberSession {
   void stop(TimePoint now);
 
   const TransferContext& get_context() const { return context_; }
-  bool has_clients() const { return parent_role_.server && parent_role_.server->has_clients(); }
+  bool has_clients() const { return parent_role_.server.has_clients(); }
   const LateJoiner& get_late_joiner() const { return late_joiner_; }
   /// True while a chain of live parents leads to the sender. Only its tick shows that if a parent is out of order.
   bool is_attached(TimePoint now) const {
@@ -60,15 +58,14 @@ class MemberSession {
   void handle_skip(const Skip& skip);
   /// Passes bytes that have arrived by unicast to the site's group.
   void forward_to_gateway(Range offsets);
-  FetchEngine& create_fetcher(TimePoint now);
   void close_report_uplink();
   void poll_gateways(PollTimer& timer);
   void poll_reports(PollTimer& timer);
-  /// Returns StripeDemand::is_idle.
+  /// Returns UplinkState::is_idle.
   bool update_idleness(TimePoint now);
   Summary collect_child_summaries(const ParentBinding& binding, TimePoint now);
   Summary build_own_summary(TimePoint now) const;
-  std::optional<HeadState> get_head_state(const Probe& probe, TimePoint now) const;
+  std::optional<HeadState> get_head_state(TimePoint now) const;
   bool is_spool_unread() const { return replica_.get_status().spool_state == SpoolState::kUnread; }
   bool is_awaiting_release() const { return replica_.get_status().spool_state == SpoolState::kUnreleased; }
   std::optional<Fault> find_fault(TimePoint now) const;
@@ -84,11 +81,9 @@ class MemberSession {
   const std::optional<PublicKey> sender_key_;  ///< Set if this member has a host key.
   GroupKeyHolder group_key_{context_, sender_key_};
   std::optional<SummaryAuthenticator> authenticator_;
-  bool merges_macs_ = true;                ///< See Admission::rejected_members.
-  std::unique_ptr<Fetcher> push_fetcher_;  ///< Exactly one of these two is set.
-  std::unique_ptr<PullFetcher> pull_fetcher_;
-  FetchEngine& fetcher_;
-  std::optional<Uplink> report_uplink_;  ///< After the verdict, present while a path leads to the sender.
+  bool merges_macs_ = true;  ///< See Admission::rejected_members.
+  std::unique_ptr<PullFetcher> fetcher_;
+  std::optional<ReportUplink> report_uplink_;  ///< After the verdict, present while a path leads to the sender.
   ParentRole parent_role_;
   std::map<StripeIndex, SiteGateway> gateways_;
   LateJoiner late_joiner_;

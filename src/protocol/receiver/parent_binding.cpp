@@ -25,12 +25,9 @@ bool ParentBinding::handle_heartbeat(const Heartbeat& heartbeat, TimePoint now) 
   head_state_ = heartbeat.head;
   latest_round_trip_time_ = round_trip_time;
   round_trip_time_ = std::max((round_trip_time_ * 3 + round_trip_time) / 4, Duration::zero());
-  monitor_.record_message(heartbeat.timestamp, now);
-  if (heartbeat.is_reply) {
-    peer_->record_reply(now);
-    reply_time_ = now;
-    ++reply_count_;
-  }
+  peer_->record_reply(now);
+  reply_time_ = now;
+  ++reply_count_;
   return true;
 }
 
@@ -46,10 +43,12 @@ void ParentBinding::send_request(Request request, TimePoint now) {
   request.revision = context_->get_announcement().get_revision();
   request.roster_tag = context_->roster_tag;
   request.timestamp = timestamps_.allocate(now);
+  request.echoed_timestamp = heartbeat_timestamp_;
   request.packet_size = packet_size_;
-  if (context_->is_stream() && request.role == BindingRole::kReport)
-    request.query_time_us = static_cast<uint64_t>(now.time_since_epoch() / 1us);
-  send(std::move(request));
+  request.reuse_end = context_->reuse_map.get_end();
+  request.capabilities = get_local_capabilities();
+  if (context_->is_stream()) request.query_time_us = static_cast<uint64_t>(now.time_since_epoch() / 1us);
+  send(request);
   ++context_->environment.counters.requests_sent;
   // A parent does not answer a request that closely follows its last reply.
   if (now - reply_time_ + round_trip_time_ >= kMinReplyInterval) peer_->record_request(now);

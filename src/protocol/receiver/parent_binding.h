@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/rate/path_monitor.h"
+#include "protocol/receiver/peer_monitor.h"
 #include "protocol/transfer_context.h"
 
 namespace treecast {
@@ -9,7 +9,7 @@ constexpr Duration compute_silence_timeout(Duration round_trip_time) {
   return 5 * kHeartbeatInterval + 2 * round_trip_time;
 }
 
-/// A child's end of the binding with one parent in one stripe: tokens, liveness and path measurements.
+/// A child's end of the binding that carries its reports: tokens, liveness, the round trip and the packet size.
 class ParentBinding {
  public:
   enum class State : uint8_t {
@@ -19,8 +19,8 @@ class ParentBinding {
     kForgotten,  ///< The parent restarted or expired the binding; a new binding with it may succeed.
   };
 
-  ParentBinding(const TransferContext& context, MemberIndex parent, Token child_token)
-      : context_(&context), parent_(parent), peer_(&context.peers[parent]), child_token_(child_token) {}
+  ParentBinding(const TransferContext& context, MemberIndex parent, PeerMonitors& peers)
+      : context_(&context), parent_(parent), peer_(&peers[parent]), child_token_(context.generate_token()) {}
 
   /// Returns false for a heartbeat that is stale or ends the binding.
   bool handle_heartbeat(const Heartbeat& heartbeat, TimePoint now);
@@ -48,8 +48,6 @@ class ParentBinding {
   Duration get_silence(TimePoint now) const {
     return state_ == State::kRequested ? request_age_.get_duration(now) : peer_->get_silence(now);
   }
-  PathMonitor& get_monitor() { return monitor_; }
-  const PathMonitor& get_monitor() const { return monitor_; }
 
  private:
   const TransferContext* context_;
@@ -59,7 +57,6 @@ class ParentBinding {
   Token parent_token_ = 0;
   State state_ = State::kRequested;
   HeadState head_state_;
-  PathMonitor monitor_;
   TimestampSequence timestamps_;
   Timestamp heartbeat_timestamp_ = 0;
   uint32_t packet_size_ = kMinPacketSize;

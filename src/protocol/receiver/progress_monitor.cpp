@@ -15,27 +15,17 @@ constexpr Duration kMaxLag = 3 * kTargetBacklog;
 /// A member that needs this long for what its parents and its own RAM hold is slow.
 constexpr Duration kSlowBacklog = 1s;
 constexpr Duration kGoodputPeriod = 300ms;
-constexpr Duration kSustainedPeriod = 3s;
 constexpr Duration kPeakMemory = 12s;
-/// A slow member that reaches this share of the sender's rate keeps its children, whose moves would overload others.
-constexpr double kMinHeadShare = 0.7;
 /// A wait in the group's socket that is longer than this is a queue.
 constexpr Duration kInputDelayTarget = 20ms;
-/// An overloaded member stays in a dataset's group while its peak goodput is this share of the sender's rate.
-constexpr double kMinOverloadedShare = 1.0 / 3;
 /// How much slower the sender should be for each further target's worth of backlog, and at most.
 constexpr double kDrainSharePerTarget = 0.15;
 constexpr double kMaxBacklogDrainShare = 0.1;
 
 }  // namespace
 
-ProgressMonitor::ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream, OverloadPolicy overload_policy)
-    : cycle_size_(cycle_size),
-      has_group_(has_group),
-      is_stream_(is_stream),
-      overload_policy_(overload_policy),
-      overload_(kSlowBacklog, 4),
-      outage_time_(kMaxLag) {}
+ProgressMonitor::ProgressMonitor(uint64_t cycle_size, bool has_group)
+    : cycle_size_(cycle_size), has_group_(has_group), overload_(kSlowBacklog, 4), outage_time_(kMaxLag) {}
 
 void ProgressMonitor::add_sample(const ProgressSample& sample) {
   const Rate arrival_rate = Rate::from_bytes(sample.arrived_size, sample.interval);
@@ -86,13 +76,6 @@ void ProgressMonitor::update_backlog_limit(const ProgressSample& sample, double 
                       ? 0
                       : std::max(std::max(sample.obtainable_size, sample.transit_size / 2) + sample.unstored_size,
                                  Range{sample.window_size / 2, sample.distance}.size());
-  // An average of the progress alone would trail a sender that speeds up.
-  const auto sender_rate = static_cast<double>(sample.sender_rate.get_byte_count(1s));
-  const double margin = sample.is_awaiting_local_job ? 0 : progress_size / to_seconds(sample.interval) - sender_rate;
-  sustained_margin_ = update_average(sustained_margin_, margin, sample.interval, kSustainedPeriod);
-  backlogged_rate_.reset();
-  if (has_group_ && backlog_size_ > sample.window_size / 5 && !is_lagging_)
-    backlogged_rate_ = Rate::from_bytes(static_cast<uint64_t>(std::max(sender_rate + sustained_margin_, 0.0)), 1s);
   if (backlog_size_ <= target_size / 2) {
     backlog_limit_ = {kUnlimitedRate};
     // While the sender speeds up, the average shows the earlier supply and not the member's capacity.
@@ -114,33 +97,25 @@ void ProgressMonitor::update_slowness(const ProgressSample& sample) {
                                 std::max(sample.obtainable_size, sample.queued_size) + sample.unstored_size;
   const uint64_t limit = std::min(std::max(goodput_.get_byte_count(kSlowBacklog), cycle_size_), sample.window_size / 3);
   is_slow_ = backlog_size > (is_slow_ ? limit / 2 : limit) || (is_slow_ && is_overloaded());
-  if (!sample.sender_rate.is_zero()) pace_ = sample.sender_rate;
-  const bool keeps_pace =
-      !pace_.is_zero() && progress_rate_ > kMinHeadShare * static_cast<double>(pace_.get_byte_count(1s));
-  is_slow_head_ = is_slow_ && (is_slow_head_ || !keeps_pace || is_overloaded());
 }
 
 void ProgressMonitor::update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size,
                                      bool was_overloaded) {
-  const bool stays_in_group =
-      is_skipping_overload() && !is_stream_ && peak_goodput_ > sample.sender_rate * kMinOverloadedShare;
   const bool is_paused = sample.is_awaiting_local_job && !sample.is_group_path_overloaded;
-  if ((stays_in_group || is_paused) && !is_lagging_) {
+  if (is_paused && !is_lagging_) {
     deficit_ = {};
     return;
   }
-  const Range excess_backlog{
-      overload_policy_ == OverloadPolicy::kLag ? compute_max_backlog_size(sample.window_size) : 0,
-      sample.unstored_size};
+  const Range excess_backlog{compute_max_backlog_size(sample.window_size), sample.unstored_size};
   if (sample.missing_size + excess_backlog.size() <= target_size * 3 / 2) {
     deficit_ = is_lagging_ ? deficit_ - sample.interval : 0s;
   } else if ((sample.arrived_size > 0 || sample.unstored_size > 0) && !sample.sender_rate.is_zero()) {
     const double progress_share =
         progress_size / static_cast<double>(sample.sender_rate.get_byte_count(sample.interval) + 1);
     // A longer interval was a pause of this process, unless it had an overload to work off.
-    const bool is_starved = overload_policy_ == OverloadPolicy::kLag && was_overloaded;
     const double lost_seconds =
-        to_seconds(is_starved ? sample.interval : std::min(sample.interval, kHeartbeatInterval)) * (1 - progress_share);
+        to_seconds(was_overloaded ? sample.interval : std::min(sample.interval, kHeartbeatInterval)) *
+        (1 - progress_share);
     deficit_ += from_seconds(std::clamp(lost_seconds, -to_seconds(kTargetBacklog), to_seconds(kTargetBacklog)));
   }
   const bool starts_lagging = !is_lagging_ && (deficit_ >= kMaxLag || sample.is_group_path_overloaded);
@@ -161,8 +136,7 @@ void ProgressMonitor::update_backfill_need(const ProgressSample& sample, uint64_
   outage_time_ = is_lagging_ && has_group_ ? kMaxLag : std::min<Duration>(outage_time_, 1min);
   const uint64_t lost_size = Range{sample.queued_size, sample.missing_size}.size();
   const bool had_outage = has_missed_much && outage_time_ >= 2 * kTargetBacklog && !sample.sender_rate.is_zero();
-  needs_backfill_ = (had_outage || is_skipping_overload()) && lost_size > target_size && !is_lagging_ &&
-                    !sample.is_awaiting_local_job;
+  needs_backfill_ = had_outage && lost_size > target_size && !is_lagging_ && !sample.is_awaiting_local_job;
 }
 
 }  // namespace treecast

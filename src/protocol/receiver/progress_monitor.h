@@ -23,23 +23,16 @@ struct ProgressSample {
   bool is_awaiting_local_job = false;  ///< See ReplicaStatus. Counts as an outage, and not as a low rate.
 };
 
-/// With the pull engine, a larger backlog of storage stays in the group's socket, so that the window has room for
+/// A larger backlog of storage stays in the group's socket, so that the window has room for
 /// repairs.
 constexpr uint64_t compute_max_backlog_size(uint64_t window_size) { return window_size * 3 / 8; }
 
 /// The one measure of a member's progress: how many seconds of data it is behind. From that follow the rate that it
-/// asks of the sender, whether it can follow the sender at all, and whether it is fit to be a parent.
+/// asks of the sender, and whether it can follow the sender at all.
 class ProgressMonitor {
  public:
-  /// What a member does if the group's packets arrive faster than its CPU or disk takes them.
-  enum class OverloadPolicy : uint8_t {
-    kBackfill,  ///< It skips ahead, and stays in a dataset's group.
-    kLag,
-  };
-
   /// `cycle_size` is one run of each stripe, by which the stripes are out of step in any case.
-  ProgressMonitor(uint64_t cycle_size, bool has_group, bool is_stream,
-                  OverloadPolicy overload_policy = OverloadPolicy::kBackfill);
+  ProgressMonitor(uint64_t cycle_size, bool has_group);
 
   void add_sample(const ProgressSample& sample);
   /// Lets the member follow the sender again before it has gained the lost time. Failing at that is no relapse.
@@ -53,16 +46,12 @@ class ProgressMonitor {
   uint64_t get_backlog_size() const { return backlog_size_; }
   /// The sender's rate at which the member's backlog would settle at its target.
   const RateEstimate& get_backlog_limit() const { return backlog_limit_; }
-  /// What the member has stored over the last seconds, if it has a backlog and still follows a group.
-  std::optional<Rate> get_backlogged_rate() const { return backlogged_rate_; }
   /// True if the group's packets arrive faster than the member's CPU or disk takes them.
   bool is_overloaded() const;
   /// The back-fill that the member can fetch, or serve, without delaying the group's data.
   Rate get_spare_rate() const { return spare_rate_; }
   /// True if the member is behind its own parents, so that its link, CPU or disk is the limit.
   bool is_slow() const { return is_slow_; }
-  /// True if it is so slow that its children should leave.
-  bool is_slow_head() const { return is_slow_head_; }
   /// True if the member has kept falling behind the sender although data arrived, wherever the limit is.
   bool is_lagging() const { return is_lagging_; }
   /// True if the member could follow the sender, but has missed much, as after a late start, an outage or an overload.
@@ -71,31 +60,24 @@ class ProgressMonitor {
  private:
   void update_backlog_limit(const ProgressSample& sample, double progress_size, uint64_t target_size);
   void update_overload(const ProgressSample& sample);
-  bool is_skipping_overload() const { return is_overloaded() && overload_policy_ == OverloadPolicy::kBackfill; }
   void update_slowness(const ProgressSample& sample);
   void update_deficit(const ProgressSample& sample, double progress_size, uint64_t target_size, bool was_overloaded);
   void update_backfill_need(const ProgressSample& sample, uint64_t target_size);
 
   uint64_t cycle_size_;
   bool has_group_;
-  bool is_stream_;
-  OverloadPolicy overload_policy_;
   LeakyTimer overload_;  ///< The time for which the group's socket has had a queue.
   Rate spare_rate_ = kUnlimitedRate;
   uint64_t unstored_size_ = 0;
   uint64_t backlog_size_ = 0;
-  Rate pace_;  ///< The sender's rate when it last sent.
   Rate goodput_;
   Rate peak_goodput_;
-  double progress_rate_ = 0;     ///< Bytes per second that arrive and do not queue for storage.
-  double sustained_margin_ = 0;  ///< The progress rate less the sender's, over seconds.
-  std::optional<Rate> backlogged_rate_;
+  double progress_rate_ = 0;  ///< Bytes per second that arrive and do not queue for storage.
   RateEstimate backlog_limit_{kUnlimitedRate};
   Duration deficit_{};    ///< The time lost to the sender while data arrived.
   Duration outage_time_;  ///< The time lost without arrivals, since the member was last in step.
   uint32_t lagging_count_ = 0;
   bool is_slow_ = false;
-  bool is_slow_head_ = false;
   bool is_lagging_ = false;
   bool needs_backfill_ = false;
 };

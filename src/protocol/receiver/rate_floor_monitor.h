@@ -28,24 +28,22 @@ class RateFloorMonitor {
     bool operator==(const Progress&) const = default;
   };
 
-  /// `has_own_limit`: data is available, and no shared link explains the rate. Without it, `is_undecided` keeps the
-  /// window open, but yields neither a violation nor is_at_risk().
-  void update(Progress progress, bool has_own_limit, bool is_undecided, TimePoint now) {
+  /// `has_own_limit`: data is available, and no shared link explains the rate.
+  void update(Progress progress, bool has_own_limit, TimePoint now) {
     // Nothing is known of the data's availability during a gap between calls.
-    const bool is_data_available =
-        now - std::exchange(update_time_, now) <= kMaxUpdateGap && (has_own_limit || is_undecided);
+    const bool is_data_available = now - std::exchange(update_time_, now) <= kMaxUpdateGap && has_own_limit;
     const Duration elapsed = now - start_time_;
     const uint64_t byte_count = std::max(Range{start_progress_.fetched_size, progress.fetched_size}.size(),
                                          Range{start_progress_.stored_size, progress.stored_size}.size());
     const bool is_below_floor = is_data_available && elapsed > 0s && byte_count < floor_.get_byte_count(elapsed);
-    is_at_risk_ = is_below_floor && has_own_limit && elapsed >= window_ / 4 && !violation_ &&
+    is_at_risk_ = is_below_floor && elapsed >= window_ / 4 && !violation_ &&
                   byte_count + (floor_ * kRecoveryFactor).get_byte_count(std::max<Duration>(window_ - elapsed, 0s)) <
                       floor_.get_byte_count(window_);
     idleness_.update(progress_ == progress, now);
     if (std::exchange(progress_, progress) != progress || !is_data_available) progress_time_ = now;
     has_stalled_ |= now - progress_time_ > kMaxUpdateGap;
     const Duration window = has_stalled_ ? std::max(window_, kMinStalledWindow) : window_;
-    if (is_below_floor && (elapsed < window || !has_own_limit)) return;
+    if (is_below_floor && elapsed < window) return;
     // Arrivals are bursty, so a short interval above the floor does not restart the window.
     if (is_data_available && elapsed >= 0s && elapsed < window_ / 4) return;
     violation_ = is_below_floor ? std::optional(Rate::from_bytes(byte_count, elapsed)) : std::nullopt;

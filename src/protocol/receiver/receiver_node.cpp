@@ -62,9 +62,7 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   if (offer != nullptr && !accept_offer(*offer, message.origin, source_address, now)) return;
   if (Slot* slot = find_transfer_slot(message.transfer_id); slot && slot->handle_message(message, source_address, now))
     return;
-  if (!std::holds_alternative<Request>(message.body) && !std::holds_alternative<Probe>(message.body) &&
-      !std::holds_alternative<HoldingsQuery>(message.body))
-    return;
+  if (!std::holds_alternative<HoldingsQuery>(message.body)) return;
   for (TransferSlot& slot : slots_) slot.request_standby(message.transfer_id);
 }
 

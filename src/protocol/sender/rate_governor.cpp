@@ -1,18 +1,11 @@
 #include "protocol/sender/rate_governor.h"
 
-#include "protocol/sender/root_limits.h"
-
 namespace treecast {
 namespace {
 
 /// Longer than the failover of the root that carries the reports.
 constexpr Duration kBreakerSilence = 2s;
-constexpr size_t kMinRootCount = 3;
 constexpr double kFollowedQuantile = 0.25;
-/// The sender slows by up to kMaxConcession for this quantile of the members that reach kMinMinorityShare of its rate.
-constexpr double kMinorityQuantile = 0.1;
-constexpr double kMinMinorityShare = 0.7;
-constexpr double kMaxConcession = 0.1;
 /// A stream's share of --max-site-rate while a site has a gap, behind which the live data is of no use to it.
 constexpr double kLiveSiteShare = 0.5;
 /// --max-site-rate is the limit of members that report this share of it.
@@ -27,55 +20,14 @@ const RateBucket& select_followed_bucket(const std::vector<RateBucket>& rates) {
   return find_quantile(std::span(first, rates.end()), kFollowedQuantile);
 }
 
-// Reports from a deep tree take a second, and longer through a congested root. The roots' own requests reveal a
-// bottleneck that most members share at once.
-void RateGovernor::apply_root_limits(TimePoint now) {
-  std::vector<RootLimit> roots = list_root_limits(head_.get_bindings(), members_, now);
-  if (roots.size() < kMinRootCount) return;
-  std::ranges::stable_sort(roots, {}, &RootLimit::path_limit);
-  const RootLimit& root = roots[roots.size() / 2];
-  const Rate limit = std::max(root.path_limit, kLowestRate);
-  // By now, reports would show a bottleneck that most members share. This one is that of a rack with most roots.
-  if (slow_roots_.update(limit < followed_.rate * (1.0 / 3), now) > kBreakerSilence) return;
-  if (limit < decision_.rate)
-    decision_ = {limit, decision_.cause == RateLimitCause::kLoss ? decision_.cause : RateLimitCause::kQueueing,
-                 root.member};
-}
-
-// A minority that is nearly as fast as the others would otherwise fall behind, and need a second copy of the data.
-void RateGovernor::apply_minority_limit(const std::vector<RateBucket>& rates) {
-  const auto first = std::ranges::lower_bound(rates, decision_.rate * kMinMinorityShare, {}, &RateBucket::rate);
-  if (first == rates.end()) return;
-  const RateBucket& bucket = find_quantile(std::span(first, rates.end()), kMinorityQuantile);
-  const Rate rate =
-      std::max({bucket.rate, decision_.rate * (1 - kMaxConcession), context_.get_announcement().min_rate});
-  if (rate < decision_.rate) decision_ = describe_bucket(bucket, rate);
-}
-
-void RateGovernor::spare_slow_members(const SubtreeStatistics& statistics, TimePoint now) {
-  const Announcement& announcement = context_.get_announcement();
-  const Rate rate = capacity_limiter_.limit_rate(std::max(announcement.min_rate, kLowestRate), decision_.rate,
-                                                 statistics.backlogged_rates, now);
-  if (const auto& bucket = capacity_limiter_.get_limiting_bucket(); bucket && rate < decision_.rate)
-    decision_ = describe_bucket(*bucket, rate);
-  // In an uncapped group, the minority is mostly hosts that have just paused, and the capacity limit covers the others.
-  if (is_rate_cap(decision_.cause) || announcement.group.kind == GroupKind::kNone)
-    apply_minority_limit(statistics.rates);
-}
-
-RateGovernor::Decision RateGovernor::describe_bucket(const RateBucket& bucket, Rate rate) const {
-  const bool is_member = bucket.slowest_member < context_.get_member_count();
-  return {rate, bucket.cause, is_member ? std::optional(bucket.slowest_member) : std::nullopt};
-}
-
 void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now) {
   const Announcement& announcement = context_.get_announcement();
   if (!statistics.rates.empty()) {
     const RateBucket& bucket = select_followed_bucket(statistics.rates);
-    followed_ = describe_bucket(bucket, std::max(bucket.rate, kLowestRate));
+    followed_ = {std::max(bucket.rate, kLowestRate), bucket.cause};
+    if (bucket.slowest_member < context_.get_member_count()) followed_.limiting_member = bucket.slowest_member;
   }
   decision_ = followed_;
-  if (!context_.environment.connector) apply_root_limits(now);
 
   // The circuit breaker of RFC 8084: the floor yields to lasting heavy loss, and without feedback the rate is cut.
   const bool is_floor_lossy = followed_.cause == RateLimitCause::kLoss && followed_.rate < announcement.min_rate * 0.7;
@@ -101,11 +53,9 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
       cap < announcement.max_rate ? RateLimitCause::kMaxSiteRate : RateLimitCause::kMaxRate;
   if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, cap_cause};
   // Members that pull apply the site's cap themselves, and report a little less than they get.
-  const bool is_pulled = context_.environment.connector && announcement.group.kind == GroupKind::kNone;
+  const bool is_pulled = announcement.group.kind == GroupKind::kNone;
   if (is_pulled && cap_cause == RateLimitCause::kMaxSiteRate && decision_.rate > cap * kMinCappedShare)
     decision_ = {decision_.rate, cap_cause};
-  // A member that pulls costs only its own time.
-  if (!context_.environment.connector) spare_slow_members(statistics, now);
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
   decision_.max_rate = announcement.max_rate * payload_share + Rate{1};
 }

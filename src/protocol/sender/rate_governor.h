@@ -1,8 +1,7 @@
 #pragma once
 
-#include "protocol/head/repair_head.h"
-#include "protocol/sender/capacity_limiter.h"
-#include "protocol/sender/sender_status.h"
+#include "protocol/rate/pacer.h"
+#include "protocol/transfer_context.h"
 
 namespace treecast {
 
@@ -20,27 +19,16 @@ class RateGovernor {
     Rate max_rate = kUnlimitedRate;  ///< The payload that --max-rate allows.
   };
 
-  RateGovernor(const TransferContext& context, const RepairHead& head, const std::vector<MemberRecord>& members)
-      : context_(context), head_(head), members_(members), capacity_limiter_(context.get_member_count()) {}
+  explicit RateGovernor(const TransferContext& context) : context_(context) {}
 
   void update(const SubtreeStatistics& statistics, Duration feedback_silence, TimePoint now);
   const Decision& get_decision() const { return decision_; }
 
  private:
-  /// These three apply to the push engine only.
-  void apply_root_limits(TimePoint now);
-  void spare_slow_members(const SubtreeStatistics& statistics, TimePoint now);
-  void apply_minority_limit(const std::vector<RateBucket>& rates);
-  Decision describe_bucket(const RateBucket& bucket, Rate rate) const;
-
   const TransferContext& context_;
-  const RepairHead& head_;
-  const std::vector<MemberRecord>& members_;
-  CapacityLimiter capacity_limiter_;
   Decision followed_;
   Decision decision_;
   ConditionTimer floor_overload_;
-  ConditionTimer slow_roots_;  ///< The roots are far slower than the members that the sender follows.
   bool is_breaker_open_ = false;
 };
 

@@ -51,10 +51,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       quorum_(inputs.quorum),
       has_handover_(handover.has_value()),
       parent_role_(
-          context_,
-          [this](const Probe& /*probe*/, TimePoint /*now*/) {
-            return HeadState{{source_.get_status().release_offset, context_.sender.sent_end}, kMaxOffset, true};
-          },
+          context_, [](TimePoint /*now*/) { return HeadState{.is_attached = true}; },
           [this](Offset offset, Offset /*reuse_end*/) {
             return StripeRoute{offset < source_.get_status().release_offset ? Prospect::kTrimmed : Prospect::kRouted,
                                kMaxOffset};
@@ -64,7 +61,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       ejection_policy_(context_, policy_, members_, now),
       notice_sender_(context_, signer_, members_),
       inviter_(context_, members_, now),
-      governor_(context_, parent_role_.head, members_),
+      governor_(context_),
       transmitter_(context_, parent_role_, members_, source_),
       election_(context_, quorum_, signer_, source_.get_status(), inputs.known_binding),
       confirmed_end_(handover && context_.is_stream() ? handover->confirmed_end : source_.get_status().release_offset),
@@ -216,7 +213,7 @@ TimePoint SenderSession::poll(TimePoint now) {
   } else {
     start_when_joined(timer);
     // A root's request may raise the transmitter's flow limit.
-    if (parent_role_.server) parent_role_.server->poll(transmitter_.get_served_log(), timer);
+    parent_role_.server.poll(transmitter_.get_served_log(), timer);
     if (!is_disconnected()) transmitter_.poll(governor_.get_decision(), statistics_.min_packet_size, timer);
     context_.sender.sent_end = transmitter_.get_served_log().end;
     parent_role_.poll(transmitter_.get_served_log(), timer);
@@ -720,9 +717,8 @@ void SenderSession::poll_after_verdict(PollTimer& timer) {
     const std::vector<ChildBinding>& bindings = parent_role_.head.get_bindings();
     is_phase_known = timer.is_due(verdict_->time + kMaxVerdictOfferTime) ||
                      std::none_of(bindings.begin(), bindings.end(), [&](const ChildBinding& binding) {
-                       const Request& request = binding.get_request();
-                       return request.role == BindingRole::kReport && RepairHead::is_live(binding, timer.now) &&
-                              request.revision < context_.get_announcement().get_revision();
+                       return binding.is_live(timer.now) &&
+                              binding.get_request().revision < context_.get_announcement().get_revision();
                      });
   }
   const bool has_receipts = get_announcement().phase != TransferPhase::kConcluded ||

@@ -3,8 +3,6 @@
 #include <set>
 #include <utility>
 
-#include "protocol/sender/root_limits.h"
-
 namespace treecast {
 namespace {
 
@@ -15,20 +13,6 @@ constexpr uint64_t kSmallLogRunCount = 2;
 constexpr uint32_t kMaxBatchesPerPoll = 32;
 /// Connections pace their own packets, so --max-rate releases the log in larger steps.
 constexpr Duration kPulledBatchTime = 25ms;
-/// More than the largest frame, and less than any receive window.
-constexpr uint64_t kMinFlowWindow = 2 * kMiB;
-
-Offset find_median_confirmed_end(const std::vector<MemberRecord>& members) {
-  std::vector<Offset> offsets;
-  for (const MemberRecord& record : members) {
-    if (record.last_seen_time && !record.is_ejected() && !record.published_time)
-      offsets.push_back(record.confirmed_end);
-  }
-  if (offsets.empty()) return 0;
-  const auto median = offsets.begin() + std::ssize(offsets) / 2;
-  std::ranges::nth_element(offsets, median);
-  return *median;
-}
 
 }  // namespace
 
@@ -50,20 +34,15 @@ void Transmitter::start() {
 
 void Transmitter::skip_held_bytes() {
   std::vector<Offset> held_ends;
-  for (const ChildBinding& binding : role_.head.get_bindings()) {
-    if (binding.is_confirmed() && !role_.server) held_ends.push_back(binding.get_request().received_end);
-  }
-  if (role_.server) {
-    for (const auto& [member, child] : role_.server->get_children()) held_ends.push_back(child.received_end);
-    // A root that has the whole log sends no queries. Its publication counts only once the source is read to its end.
-    std::set<MemberIndex> roots;
-    for (const ChildBinding& binding : role_.head.get_bindings()) roots.insert(binding.get_member());
-    for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe)
-      roots.insert(context_.topology->plan.get_children(stripe, kSenderIndex).front());
-    for (const MemberIndex root : roots) {
-      const Offset confirmed_end = members_[root].confirmed_end;
-      if (confirmed_end > 0 && !role_.server->get_children().contains(root)) held_ends.push_back(confirmed_end);
-    }
+  for (const auto& [member, child] : role_.server.get_children()) held_ends.push_back(child.received_end);
+  // A root that has the whole log sends no queries. Its publication counts only once the source is read to its end.
+  std::set<MemberIndex> roots;
+  for (const ChildBinding& binding : role_.head.get_bindings()) roots.insert(binding.get_member());
+  for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe)
+    roots.insert(context_.topology->plan.get_children(stripe, kSenderIndex).front());
+  for (const MemberIndex root : roots) {
+    const Offset confirmed_end = members_[root].confirmed_end;
+    if (confirmed_end > 0 && !role_.server.get_children().contains(root)) held_ends.push_back(confirmed_end);
   }
   if (held_ends.empty()) return;
   // The median ignores a root that is far ahead of the fleet, such as a canary.
@@ -112,7 +91,7 @@ void Transmitter::update_fallback(const RateGovernor::Decision& decision, Rate s
                     .pacing_rate = decision.rate,
                     .is_send_blocked = std::exchange(is_send_blocked_, false),
                     .cause = decision.cause,
-                    .is_group_policed = is_group_policed(role_.head.get_bindings(), now),
+                    .is_group_policed = role_.head.is_group_policed(now),
                     .is_demand_met = is_idle_ || is_rate_cap(decision.cause)},
                    now);
 }
@@ -126,7 +105,7 @@ Offset Transmitter::find_live_frame(Rate rate) const {
 
 bool Transmitter::send_next(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer) {
   const Range unsent{sent_end_, get_sendable_end()};
-  if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit(timer.now);
+  if (!unsent.empty() && sent_end_ >= flow_limit_) update_flow_limit();
   if (unsent.empty() || sent_end_ >= flow_limit_) return false;
   const Range skipped = context_.reuse_map.get_ranges().find_first_overlap(unsent);
   if (skipped.contains(sent_end_)) {
@@ -177,32 +156,12 @@ Offset Transmitter::get_sendable_end() const {
   return std::min(status.produced_end, window_begin + std::max(spool_window_, status.max_frame_size));
 }
 
-void Transmitter::update_flow_limit(TimePoint now) {
-  if (role_.server) {
-    // The members must learn of one more block in each stripe, or they would not notice a root that requests nothing.
-    const uint64_t cycle_size = context_.layout.get_run_size() * context_.layout.get_stripe_count();
-    const Offset requested_end = std::max(role_.server->get_requested_end(), resume_offset_);
-    flow_limit_ =
-        is_pulled() ? context_.reuse_map.advance_offset(requested_end, cycle_size) : sent_end_ + kMinReadAheadSize;
-    return;
-  }
-  std::vector<RootLimit> roots = list_root_limits(role_.head.get_bindings(), members_, now);
-  if (roots.empty()) return;
-  if (now >= median_update_time_) {
-    median_update_time_ = now + kHeartbeatInterval;
-    median_confirmed_end_ = find_median_confirmed_end(members_);
-  }
-  // One rack may hold most roots, so those that most members have passed are no sample of the fleet.
-  for (RootLimit& root : roots) {
-    if (root.flow_limit < median_confirmed_end_) root.flow_limit = median_confirmed_end_ + kMaxReadAheadSize;
-    root.flow_limit = std::max(root.flow_limit, median_confirmed_end_ + kMinFlowWindow);
-  }
-  // The median ignores a slow root.
-  std::ranges::sort(roots, {}, &RootLimit::flow_limit);
-  flow_limit_ = std::min(roots[roots.size() / 2].flow_limit, sent_end_ + kMinReadAheadSize);
-  // A root whose window ends below the release point must join late, which needs a sent frame.
-  const Offset release_offset = source_.get_status().release_offset;
-  if (context_.is_stream() && flow_limit_ <= release_offset) flow_limit_ = release_offset + kMinFlowWindow;
+void Transmitter::update_flow_limit() {
+  // The members must learn of one more block in each stripe, or they would not notice a root that requests nothing.
+  const uint64_t cycle_size = context_.layout.get_run_size() * context_.layout.get_stripe_count();
+  const Offset requested_end = std::max(role_.server.get_requested_end(), resume_offset_);
+  flow_limit_ =
+      is_pulled() ? context_.reuse_map.advance_offset(requested_end, cycle_size) : sent_end_ + kMinReadAheadSize;
 }
 
 // Bytes are released before it is known whether the members need them, so they count as sent once as many are served.

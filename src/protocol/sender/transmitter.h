@@ -3,6 +3,7 @@
 #include "protocol/head/group_source.h"
 #include "protocol/sender/rate_governor.h"
 #include "protocol/sender/relay_fallback.h"
+#include "protocol/sender/sender_status.h"
 
 namespace treecast {
 
@@ -24,7 +25,7 @@ class Transmitter {
   void set_spool_window(uint64_t size) { spool_window_ = std::min(size, kMaxOffset); }
 
   /// True if the roots pull all stripes, so that only --max-rate paces the log.
-  bool is_pulled() const { return role_.server && !group_.has_active_stripes(); }
+  bool is_pulled() const { return !group_.has_active_stripes(); }
   bool is_started() const { return is_started_; }
   bool is_group_suspended() const { return fallback_.is_group_suspended(); }
   /// True if the source or the spool window, and not the rate, held back the last poll.
@@ -43,7 +44,7 @@ class Transmitter {
   bool send_next(const RateGovernor::Decision& decision, uint32_t min_packet_size, PollTimer& timer);
   void extend_reuse_map();
   Offset get_sendable_end() const;
-  void update_flow_limit(TimePoint now);
+  void update_flow_limit();
   void count_pulled_bytes();
   void advance(Offset end);
 
@@ -61,8 +62,6 @@ class Transmitter {
   Offset sent_end_ = 0;
   Offset mapped_end_ = 0;  ///< The reuse map is final below this offset.
   Offset flow_limit_ = 0;
-  Offset median_confirmed_end_ = 0;  ///< Of the members that need data.
-  TimePoint median_update_time_ = kInfinitePast;
   uint64_t spool_window_ = kMaxOffset;
   Offset read_ahead_end_ = 0;
   uint64_t sent_byte_count_ = 0;

@@ -26,6 +26,13 @@ void write_protocol_log(LogLevel level, const std::string& text) {
   write_log(kSeverities.at(static_cast<size_t>(level)), text);
 }
 
+/// TREECAST_DISABLE_TCP=1 makes all connections use datagrams. It is off by default, because TCP takes less CPU time
+/// and falls back by itself. Set it to test or measure the fallback; see journal/tcp-connection.md.
+bool is_tcp_disabled() {
+  const char* value = std::getenv("TREECAST_DISABLE_TCP");
+  return value != nullptr && std::string_view(value) == "1";
+}
+
 }  // namespace
 
 NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<ReceiverKey>& keys, PacketSink& sink,
@@ -42,11 +49,10 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
   if (const CapabilitySet disabled{kSupportedCapabilities.bits & ~get_local_capabilities().bits}; disabled.bits != 0)
     write_log(LogSeverity::kInfo,
               fmt::format("disabled capabilities: {}", fmt::join(list_capability_names(disabled), ", ")));
-  if (!is_pull_engine_selected()) return;
   connections_ = std::make_unique<DatagramConnections>(endpoint_, transport_, key_ring_, counters_);
   environment_.connector = &connections_->get_connector();
   dispatcher_.set_connector(connections_->get_connector());
-  if (const char* engine = std::getenv("TREECAST_ENGINE"); engine && std::string_view(engine) == "datagram") return;
+  if (is_tcp_disabled()) return;
   tcp_connections_ = std::make_unique<TcpConnections>(loop_, endpoint_, key_ring_, connections_->get_connector());
   environment_.connector = &tcp_connections_->get_connector();
   if (const std::optional<std::string> warning = tcp_connections_->get_warning())
@@ -54,7 +60,7 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
 }
 
 NodeRuntime::~NodeRuntime() {
-  if (connections_) connections_->get_connector().poll(TimePoint::clock::now());
+  connections_->get_connector().poll(TimePoint::clock::now());
   transport_.flush_messages();
 }
 
@@ -96,7 +102,6 @@ TimePoint NodeRuntime::compute_wake_time(TimePoint now) {
 
 std::optional<TimePoint> NodeRuntime::poll_protocol(const std::function<std::optional<TimePoint>(TimePoint)>& poll,
                                                     TimePoint now) {
-  if (!connections_) return poll(now);
   for (DatagramConnector& connector = connections_->get_connector();;) {
     const std::optional<TimePoint> deadline = poll(now);
     const TimePoint tcp_deadline = tcp_connections_ ? tcp_connections_->poll(TimePoint::clock::now()) : kInfiniteFuture;
@@ -110,7 +115,7 @@ std::optional<TimePoint> NodeRuntime::poll_protocol(const std::function<std::opt
 TimePoint NodeRuntime::flush_output(TimePoint now) {
   transport_.flush_messages();
   const TimePoint deadline = endpoint_.flush(now);
-  const bool has_waiting_data = connections_ && connections_->finish_turn();
+  const bool has_waiting_data = connections_->finish_turn();
   return has_waiting_data && deadline > now + kBlockedRetryInterval ? now : deadline;
 }
 

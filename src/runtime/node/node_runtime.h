@@ -66,8 +66,8 @@ class NodeRuntime {
   Endpoint endpoint_;
   SealedTransport transport_;
   Environment environment_;
-  std::unique_ptr<DatagramConnections> connections_;  ///< Null unless is_pull_engine_selected().
-  std::unique_ptr<TcpConnections> tcp_connections_;   ///< Null unless TREECAST_ENGINE is tcp.
+  std::unique_ptr<DatagramConnections> connections_;
+  std::unique_ptr<TcpConnections> tcp_connections_;  ///< Null if is_tcp_disabled().
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
   RecordCoalescer record_coalescer_;
   uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.

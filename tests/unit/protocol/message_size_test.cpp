@@ -10,17 +10,10 @@ size_t compute_ipv6_packet_size(MessageBody body) {
 }
 
 TEST(MessageSizeTest, ScalarFieldsOfATerabyteLogLeaveTheListCapacity) {
-  Request request;
   Report report;
-  FieldFiller{uint64_t{1} << 40}(request, report);
-  request.missing = {};
-  // Only a report binding sets these, and that has no missing ranges.
-  request.query_time_us = 0;
-  request.capabilities = {};
+  FieldFiller{uint64_t{1} << 40}(report);
   report.summary = {};
-  for (const MessageBody& body : {MessageBody(request), MessageBody(report)}) {
-    EXPECT_LE(compute_ipv6_packet_size(body) + compute_list_capacity(1280), 1280U);
-  }
+  EXPECT_LE(compute_ipv6_packet_size(report) + compute_list_capacity(1280), 1280U);
 }
 
 TEST(MessageSizeTest, PaddedProbeHasItsPacketSize) {

@@ -11,9 +11,7 @@ namespace {
 /// A child in two sites of two racks of six hosts. Every node answers with its entry in `states`.
 class ParentSelectorTest : public testing::Test, private Transport {
  protected:
-  static constexpr Offset kNeeded = 10'000;
-  static constexpr HeadState kLevel{{0, kNeeded}, kNeeded};
-  static constexpr HeadState kAhead{{0, 2 * kNeeded}, 2 * kNeeded};
+  static constexpr HeadState kAttached{.is_attached = true};
 
   ParentSelectorTest() { build_fleet(24); }
 
@@ -25,8 +23,8 @@ class ParentSelectorTest : public testing::Test, private Transport {
                       std::to_string(2 * index / member_count), std::to_string(index / 6)});
     }
     context.topology = build_topology(build_roster(rows), {});
-    for (MemberIndex member = 0; member < rows.size(); ++member) states[member] = kLevel;
-    states[kSenderIndex] = kAhead;
+    for (MemberIndex member = 0; member < rows.size(); ++member) states[member] = kAttached;
+    states[kSenderIndex] = kAttached;
     context.signed_announcement.value.sender_address = Address::from_ipv4(0x7f000001, 2);
   }
 
@@ -39,26 +37,25 @@ class ParentSelectorTest : public testing::Test, private Transport {
 
   void run_for(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 35ms) {
-      if (!binding_ || binding_->get_parent() != parent) binding_.emplace(context, parent, 1);
+      if (!binding_ || binding_->get_parent() != parent) binding_.emplace(context, parent, peers);
       binding_->send_request({}, now_);
       if (states.contains(parent)) {
-        binding_->handle_heartbeat(create_reply(parent, 1), now_);
-        selector.assess_parent(parent, states[parent], requirement);
+        binding_->handle_heartbeat(create_reply(parent, binding_->get_child_token()), now_);
+        selector.assess_parent(states[parent]);
       }
       for (; !probes_.empty() && probes_.begin()->first <= now_; probes_.erase(probes_.begin())) {
         const auto [node, token] = probes_.begin()->second;
-        if (states.contains(node)) selector.handle_reply(create_reply(node, token), node, requirement, now_);
+        if (states.contains(node)) selector.handle_reply(create_reply(node, token), node, now_);
       }
-      parent = selector.poll(*binding_, requirement, now_).value_or(parent);
+      parent = selector.poll(*binding_, /*is_dormant=*/false, now_).value_or(parent);
     }
   }
 
   Environment environment{*this, std::mt19937_64(1),
                           [](LogLevel, const std::string&) {}};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   TransferContext context{environment, {{.run_size = 1}}};
-  ParentSelector selector{context, 0, BindingRole::kLive};
-  ParentRequirement requirement{
-      .needed_offset = kNeeded, .leading_end = kNeeded, .margin = 1000, .is_relay = true, .is_striped = true};
+  PeerMonitors peers;
+  ParentSelector selector{context, peers};
   std::map<MemberIndex, HeadState> states;
   MemberIndex parent = 0;
   size_t probe_count = 0;
@@ -71,7 +68,6 @@ class ParentSelectorTest : public testing::Test, private Transport {
             .is_accepting = true,
             .timestamp = to_timestamp(now_),
             .echoed_timestamp = to_timestamp(now_),
-            .is_reply = true,
             .head = states[node]};
   }
   void send_message(const Destination& destination, const Message& message) override {
@@ -100,12 +96,12 @@ TEST_F(ParentSelectorTest, HealthyPlannedParentCausesNoProbe) {
   EXPECT_EQ(probe_count, 0);
 }
 
-TEST_F(ParentSelectorTest, LeavesASilentParentAndReturnsToIt) {
+TEST_F(ParentSelectorTest, LeavesASilentRackAndReturnsToIt) {
   select_child(Distance::kRack);
-  states.erase(parent);
+  std::erase_if(states, [&](const auto& entry) { return compute_distance(context, entry.first) <= Distance::kRack; });
   run_for(1s);
-  EXPECT_NE(parent, get_planned_parent());
-  states[get_planned_parent()] = kLevel;
+  EXPECT_GT(compute_distance(context, parent), Distance::kRack);
+  states[get_planned_parent()] = kAttached;
   run_for(5s);
   EXPECT_EQ(parent, get_planned_parent());
 }
@@ -114,70 +110,30 @@ TEST_F(ParentSelectorTest, FindsANodeWhoseRepliesTakeLongerThanTheProbeRounds) {
   select_child(Distance::kRemote);
   states.clear();
   run_for(10s);
-  states[kSenderIndex] = kAhead;
+  states[kSenderIndex] = kAttached;
   probe_reply_delay = 300ms;
   run_for(6s);
   EXPECT_EQ(parent, kSenderIndex);
 }
 
-TEST_F(ParentSelectorTest, LeavesAParentOnlyIfAllOfItsStripesTrail) {
+TEST_F(ParentSelectorTest, LeavesADetachedParentOnlyAfterItsOwnSearch) {
   select_child(Distance::kRack);
-  requirement.leading_end = 2 * kNeeded;
-  for (auto& [node, state] : states) state.leading_end = 2 * kNeeded;
-  run_for(2s);
-  EXPECT_EQ(parent, get_planned_parent());
-  states[parent] = kLevel;
+  states[parent].is_attached = false;
   run_for(500ms);
   EXPECT_EQ(parent, get_planned_parent());
   run_for(500ms);
   EXPECT_NE(parent, get_planned_parent());
 }
 
-TEST_F(ParentSelectorTest, SiteEntryFetchesOldBytesFromItsRackWhileTheRackHoldsThem) {
-  select_child(Distance::kRemote);
-  requirement.is_behind = true;
-  states[parent] = kAhead;
-  run_for(2s);
-  EXPECT_EQ(parent, get_planned_parent());
-  for (auto& [node, state] : states) state = kAhead;
-  run_for(3s);
-  EXPECT_EQ(compute_distance(context, parent), Distance::kRack);
-  requirement.needed_offset = requirement.leading_end = 2 * kNeeded;
-  run_for(1s);
-  EXPECT_EQ(parent, get_planned_parent());
-}
-
-TEST_F(ParentSelectorTest, OrphanTakesTheLeastLoadedOfEquallyNearNodes) {
-  select_child(Distance::kRemote);
-  for (auto& [node, state] : states) state.relay_count = 10;
-  const MemberIndex least_loaded = list_parent_candidates(context, 0).at(2).node;
-  states[least_loaded].relay_count = 8;
-  states.erase(parent);
-  run_for(1s);
-  EXPECT_EQ(parent, least_loaded);
-}
-
-TEST_F(ParentSelectorTest, MemberWithSlowPredecessorsRarelyProbesTheSender) {
+TEST_F(ParentSelectorTest, MemberWithDetachedPredecessorsDoesNotProbeTheSender) {
   build_fleet(600);
-  select_child(Distance::kRack);
-  for (auto& [node, state] : states) state.is_slow = true;
-  states[kSenderIndex].available.begin = kNeeded + 1;
+  context.self = 450;
+  while (compute_distance(context, get_planned_parent()) != Distance::kRack) ++context.self;
+  parent = get_planned_parent();
+  for (auto& [node, state] : states) state.is_attached = false;
   run_for(160s);  // About 100 searches.
-  EXPECT_GT(sender_probe_count, 0);
-  EXPECT_LT(sender_probe_count, 30);
-}
-
-TEST_F(ParentSelectorTest, DataExpiresOnlyIfNoNodeRetainsIt) {
-  select_child(Distance::kRack);
-  const MemberIndex holder = list_parent_candidates(context, 0).back().node;
-  for (auto& [node, state] : states) state.available = {kNeeded + 1, 2 * kNeeded};
-  states[holder] = kAhead;
-  run_for(10s);
-  EXPECT_EQ(parent, holder);
-  EXPECT_FALSE(selector.is_data_expired());
-  states[holder].available.begin = kNeeded + 1;
-  run_for(10s);
-  EXPECT_TRUE(selector.is_data_expired());
+  EXPECT_GT(probe_count, 100);
+  EXPECT_EQ(sender_probe_count, 0);
 }
 
 }  // namespace

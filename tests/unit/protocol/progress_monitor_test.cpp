@@ -28,7 +28,7 @@ struct ProgressMonitorTest : testing::Test {
     }
   }
 
-  ProgressMonitor monitor{500'000, true, false};
+  ProgressMonitor monitor{500'000, true};
   uint64_t missing_size = 0;
   uint64_t socket_size = 0;  ///< Above 0, the member's CPU limits what arrives.
   bool are_parents_ahead = true;
@@ -46,7 +46,7 @@ TEST_F(ProgressMonitorTest, SlowLinkMakesAMemberSlowAndLaggingButNeverLate) {
     receive_for(kInterval, 0.3);
     ASSERT_FALSE(monitor.needs_backfill());
   }
-  EXPECT_TRUE(monitor.is_slow_head());
+  EXPECT_TRUE(monitor.is_slow());
   EXPECT_TRUE(monitor.is_lagging());
   EXPECT_NEAR(monitor.get_backlog_limit().rate / kSenderRate, 0.27, 0.02);
   receive_for(3s, 2);
@@ -68,25 +68,13 @@ TEST_F(ProgressMonitorTest, OutageMakesAMemberLateButNotLagging) {
   EXPECT_FALSE(monitor.is_lagging());
 }
 
-TEST_F(ProgressMonitorTest, OverloadedMemberStaysInTheGroupAndBackfillsOnlyWhatItsSocketDropped) {
+TEST_F(ProgressMonitorTest, OverloadedMemberLeavesTheGroupInsteadOfBackfilling) {
   socket_size = kSenderRate.get_byte_count(2s);
   receive_for(2s, 1);
   receive_for(4s, 0.5);
-  EXPECT_TRUE(monitor.is_slow_head());
+  EXPECT_TRUE(monitor.is_slow() && monitor.is_lagging());
   EXPECT_FALSE(monitor.needs_backfill());
-  receive_for(2s, 0.5);
-  EXPECT_TRUE(monitor.needs_backfill());
-  EXPECT_FALSE(monitor.is_lagging());
   EXPECT_LT(monitor.get_spare_rate(), kSenderRate * 0.05);
-}
-
-TEST_F(ProgressMonitorTest, OnlyALastingSevereOverloadMakesAMemberLeaveTheGroup) {
-  socket_size = kSenderRate.get_byte_count(2s);
-  receive_for(2s, 1);
-  receive_for(5s, 0.1);
-  EXPECT_FALSE(monitor.is_lagging());
-  receive_for(15s, 0.1);
-  EXPECT_TRUE(monitor.is_lagging());
 }
 
 }  // namespace

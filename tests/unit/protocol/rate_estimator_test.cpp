@@ -45,7 +45,7 @@ class RateEstimatorTest : public testing::Test {
     return outcome;
   }
 
-  RateEstimator estimator{TrafficClass::kSource, 1};
+  RateEstimator estimator{TrafficClass::kPush, 1};
   Rate capacity = Rate::from_mbit(100);
   Duration queue_limit = 200ms;
   Duration foreign_delay{};
@@ -168,26 +168,8 @@ TEST(PathMonitorTest, RoundTripTimeSeparatesAGrowingQueueFromClockSlew) {
   EXPECT_LT(measure_rising_delay(true), 200us);
 }
 
-TEST_F(RateEstimatorTest, NewPathStartsNearTheRateOfTheOtherStripes) {
-  run_for(3s);
-  estimator.change_path(TrafficClass::kRelay, true, {});
-  EXPECT_GT(estimator.get_estimate().rate, capacity * 0.8);
-  estimator.change_path(TrafficClass::kRelay, true, Rate::from_mbit(4));
-  EXPECT_EQ(estimator.get_estimate().rate, Rate::from_mbit(5));
-}
-
-TEST_F(RateEstimatorTest, NewPathAfterAParentThatSentLittleStartsAtTheLowestRate) {
-  estimator.change_path(TrafficClass::kRelay, true, Rate::from_mbit(0.03));
-  EXPECT_EQ(estimator.get_estimate().rate, kLowestRate);
-}
-
-TEST_F(RateEstimatorTest, NewBackfillPathStartsAtTheProgressRateIfTheOtherStripesAreIdle) {
-  estimator.change_path(TrafficClass::kBackfill, true, Rate::from_mbit(0.03));
-  EXPECT_EQ(estimator.get_estimate().rate, kProgressRate);
-}
-
 TEST(PathOverloadTest, SourceThatIgnoresTheEstimateIsDetectedWithoutAnyDelay) {
-  RateEstimator estimator(TrafficClass::kSource, 1);
+  RateEstimator estimator(TrafficClass::kPush, 1);
   const auto add_second = [&](uint64_t received_size) {
     for (int index = 0; index < 20; ++index) estimator.add_sample({50ms, 50ms, 1'000'000, received_size}, 1500);
   };

@@ -10,13 +10,11 @@ inline ReceiverKey generate_receiver_key() { return derive_receiver_key(generate
 
 class ConnectorNode final : private PacketSink {
  public:
-  explicit ConnectorNode(const std::vector<ReceiverKey>& keys, const char* selected_engine = "datagram",
+  explicit ConnectorNode(const std::vector<ReceiverKey>& keys, const char* transport = "datagram",
                          const Address& address = Address::from_ipv4(0x7f000001, 0)) {
-    const char* engine = std::getenv("TREECAST_ENGINE");
-    const std::string previous_engine = engine ? engine : "";
-    setenv("TREECAST_ENGINE", selected_engine, 1);
+    setenv("TREECAST_DISABLE_TCP", std::string_view(transport) == "tcp" ? "0" : "1", 1);
     runtime = std::make_unique<NodeRuntime>(EndpointOptions{address}, keys, static_cast<PacketSink&>(*this));
-    setenv("TREECAST_ENGINE", previous_engine.c_str(), 1);
+    unsetenv("TREECAST_DISABLE_TCP");
   }
 
   Connector& get_connector() const { return *runtime->get_environment().connector; }

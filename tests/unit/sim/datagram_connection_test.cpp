@@ -37,7 +37,7 @@ class ConnectedPair {
                  .host_link = link,
                  .site_round_trips = {round_trip},
                  .batch_interval = 1ms,
-                 .node = {.has_real_payloads = true, .has_connector = true}}),
+                 .node = {.has_real_payloads = true}}),
         service{{.id = 1}, 0, max_packet_size} {}
 
   void run_for(Duration duration) {

@@ -10,7 +10,6 @@ class HostKeys : public testing::Test {
  protected:
   Json run_transfer(const std::string& arguments) {
     Scenario scenario = parse_scenario(arguments);
-    scenario.transfer.cluster.node.has_connector = true;
     transfer_.emplace(scenario.transfer);
     transfer_->cluster.get_options().node.send_filters.emplace_back([this](Transmission& transmission) {
       auto* message = std::get_if<Message>(&transmission.content);

@@ -7,7 +7,6 @@ namespace {
 
 Json run_pull_engine(const std::string& arguments) {
   Scenario scenario = parse_scenario(arguments);
-  scenario.transfer.cluster.node.has_connector = true;
   Json result = run_scenario(scenario);
   EXPECT_EQ(result["is_delivered"], true) << result;
   EXPECT_GT(result["messages_sent"]["Holdings"], 0) << result;

@@ -188,10 +188,7 @@ TEST(Regression, MembersWithDifferentlyDamagedBasesDoNotWaitForEachOther) {
     // No member repairs its base before the second version arrives.
     const TransferId base_id = get_snapshots(world.get_cluster().get_node(0)).at(0).announcement.transfer.id;
     world.add_send_filter([base_id](Transmission& transmission) {
-      const auto* message = std::get_if<Message>(&transmission.content);
-      const auto* request = message && message->transfer_id == base_id ? std::get_if<Request>(&message->body) : nullptr;
-      return (!request || request->missing.empty()) &&
-             !(is_pull_request(transmission) && transmission.channel_id == base_id);
+      return !(is_pull_request(transmission) && transmission.channel_id == base_id);
     });
     Random random(seed);
     for (MemberIndex member = 0; member < options.cluster.receiver_count; ++member) {
@@ -225,13 +222,8 @@ TEST(Regression, WindowOfAnEjectedRootDoesNotStopAStream) {
   ASSERT_EQ(roots.size(), 1U);
   world.run_for(2s);
   world.get_receiver(roots[0]).unhealthy_until = kInfiniteFuture;
-  world.add_send_filter([&, flow_limit = kMaxOffset](Transmission& transmission) mutable {
-    auto* message = transmission.source == roots[0] ? std::get_if<Message>(&transmission.content) : nullptr;
-    auto* request = message ? std::get_if<Request>(&message->body) : nullptr;
-    if (request && request->flow_limit > 0)
-      request->flow_limit = flow_limit = std::min(flow_limit, request->flow_limit);
-    return transmission.source != roots[0] || !is_pull_request(transmission);
-  });
+  world.add_send_filter(
+      [&](Transmission& transmission) { return transmission.source != roots[0] || !is_pull_request(transmission); });
 
   ASSERT_TRUE(world.get_workloads().front()->eject_member(roots[0]));
 

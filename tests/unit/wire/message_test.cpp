@@ -11,8 +11,8 @@ Announcement create_announcement() { return {.transfer = {.name = "genome", .ver
 
 TEST(MessageTest, EncodingIsStable) {
   EXPECT_EQ(
-      encode_tagged(Message{Probe{3, 0x0102}, 7, 300}),
-      (Bytes{0x0a, 13, 0x1a, 11, 0x08, 3, 0x11, 2, 1, 0, 0, 0, 0, 0, 0, 0x11, 7, 0, 0, 0, 0, 0, 0, 0, 0x18, 0xac, 2}));
+      encode_tagged(Message{Probe{0x0102, true}, 7, 300}),
+      (Bytes{0x0a, 13, 0x1a, 11, 0x09, 2, 1, 0, 0, 0, 0, 0, 0, 0x10, 1, 0x11, 7, 0, 0, 0, 0, 0, 0, 0, 0x18, 0xac, 2}));
 }
 
 RC_GTEST_PROP(MessageTest, OnlyTheWholeEncodingDecodes,

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/timing.h"
+#include "topology/roster.h"
 
 namespace treecast {
 
-/// A node's failure detector for one peer. All of its bindings and searches feed it and share its state.
+/// A node's failure detector for one peer. Its binding and its searches feed it and share its state.
 class PeerMonitor {
  public:
   void record_request(TimePoint now) { silence_.update(true, now); }
@@ -12,15 +15,12 @@ class PeerMonitor {
     silence_ = {};
     reply_time_ = now;
   }
-  /// Whether its latest answer to a probe for live data showed that it has failed, or trails this member by a window.
-  void set_trailing(bool is_trailing) { is_trailing_ = is_trailing; }
-  bool is_trailing() const { return is_trailing_; }
   bool has_recent_reply(TimePoint now) const { return now - reply_time_ < 2 * kDormantInterval; }
   /// Time since the oldest request or probe that no reply has followed.
   Duration get_silence(TimePoint now) const { return silence_.get_duration(now); }
 
   /// Returns true, and records the probe, if one may be sent. The interval grows with the silence, because overload
-  /// makes every stripe of every node search, and their probes would sustain it.
+  /// makes every node search, and their probes would sustain it.
   bool allow_probe(TimePoint now) {
     if (now - probe_time_ < std::min(get_silence(now) - kHeartbeatInterval, kDormantInterval)) return false;
     probe_time_ = now;
@@ -32,7 +32,8 @@ class PeerMonitor {
   ConditionTimer silence_;
   TimePoint reply_time_ = kInfinitePast;
   TimePoint probe_time_ = kInfinitePast;
-  bool is_trailing_ = false;
 };
+
+using PeerMonitors = std::map<MemberIndex, PeerMonitor>;
 
 }  // namespace treecast
