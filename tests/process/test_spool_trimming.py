@@ -98,7 +98,8 @@ def test_reader_repeats_the_read_marks_that_it_could_not_create(start_cluster):
     wait_for_offset(receiver, 5 * MB + 1)
 
 
-def test_running_reader_marks_the_segments_that_its_member_fetches_again(start_cluster):
+def start_stream_with_reader(start_cluster):
+    """Returns after the reader of the first receiver has read 3 MB, which the second receiver retains."""
     cluster = start_cluster(2, receiver_options=SPOOL_OPTIONS)
     receiver, neighbour = cluster.receivers
     neighbour.kill()
@@ -106,8 +107,29 @@ def test_running_reader_marks_the_segments_that_its_member_fetches_again(start_c
     _, sender_input = cluster.start_stream(STREAM_NAME)
     tail = cluster.start_tail(receiver, STREAM_NAME)
     check_relayed_bytes(sender_input, tail, 3 * MB)
+    return cluster, receiver, sender_input, tail
+
+
+def restart_without_spool(cluster, receiver):
     receiver.kill()
     shutil.rmtree(get_spool_directory(receiver))
     cluster.start_receivers([receiver])
+
+
+def test_running_reader_marks_the_segments_that_its_member_fetches_again(start_cluster):
+    cluster, receiver, sender_input, _ = start_stream_with_reader(start_cluster)
+    restart_without_spool(cluster, receiver)
     sender_input.write(bytes(2 * MB))
     wait_for_offset(receiver, 5 * MB)
+
+
+def test_reader_that_continues_from_a_lost_segment_into_a_new_one_marks_the_earlier_segments(start_cluster):
+    cluster, receiver, sender_input, tail = start_stream_with_reader(start_cluster)
+    tail.pause()
+    restart_without_spool(cluster, receiver)
+    sender_input.write(b"a")
+    wait_for_offset(receiver, 3 * MB + 1)
+    tail.resume()
+    assert tail.stdout_pipe.read(1) == b"a"
+    sender_input.write(bytes(2 * MB))
+    wait_for_offset(receiver, 5 * MB + 1)

@@ -201,6 +201,12 @@ bool SpoolReader::load_frame(const FrameHeader& header) {
 bool SpoolReader::seek_segment() {
   checksum_.reset();
   is_segment_being_trimmed_ = false;
+  const std::optional<LogPosition> selected = mark_preceding_segments();
+  cursor_ = selected ? open_segment(*selected) : std::nullopt;
+  return cursor_.has_value();
+}
+
+std::optional<LogPosition> SpoolReader::mark_preceding_segments() {
   // A segment that ends exactly at offset_ is preferred to the next one: an earlier reader may have stopped there
   // without marking it.
   std::optional<LogPosition> selected;
@@ -215,8 +221,7 @@ bool SpoolReader::seek_segment() {
     }
     if (segment.content_offset < offset_ || !selected || previous_end != segment.log_offset) selected = segment;
   }
-  cursor_ = selected ? open_segment(*selected) : std::nullopt;
-  return cursor_.has_value();
+  return selected;
 }
 
 bool SpoolReader::enter_next_segment() {
@@ -246,6 +251,8 @@ SpoolReadResult SpoolReader::build_final_result(SpoolReadState state) const {
 
 void SpoolReader::mark_segment_read(bool is_last) {
   if (options_.wait_until_consumed && !options_.wait_until_consumed(is_last)) return;
+  // The marks of the earlier segments may have been lost together with this one.
+  if (cursor_->is_unlinked(*files_)) mark_preceding_segments();
   const LogPosition end = cursor_->get_position();
   const bool was_skipped = end.content_offset < first_offset_ && !options_.marks_skipped_as_read;
   // A segment that was fetched again after damage is another file, but has been read.

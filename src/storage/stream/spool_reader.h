@@ -75,6 +75,8 @@ class SpoolReader {
   /// Opens and locks a segment. Returns nullopt if it is missing or being deleted.
   std::optional<SegmentCursor> open_segment(LogPosition begin);
   bool seek_segment();
+  /// Marks the stored segments that this reader has passed, and returns the one in which it continues.
+  std::optional<LogPosition> mark_preceding_segments();
   bool enter_next_segment();
   SpoolReadResult get_end_result();
   /// Returns `state` or kMissedTakeOver.
