@@ -7,39 +7,27 @@
 
 namespace treecast::sim {
 
-void Shard::schedule(TimePoint time, Callback callback) {
+void Shard::schedule(TimePoint time, Event event) {
   TREECAST_CHECK(time >= now_);
-  if (free_callback_indexes_.empty()) {
-    free_callback_indexes_.push_back(callbacks_.size());
-    callbacks_.emplace_back();
-  }
-  const uint32_t callback_index = free_callback_indexes_.back();
-  free_callback_indexes_.pop_back();
-  callbacks_[callback_index] = std::move(callback);
-  entries_.push({time, event_count_++, callback_index});
+  ++event_count_;
+  events_.push_event(time, std::move(event));
 }
 
-void Shard::schedule_on(Shard& target, TimePoint time, Callback callback) {
-  if (&target == this) return schedule(time, std::move(callback));
-  open_mailboxes_[target.index_].emplace_back(time, std::move(callback));
+void Shard::schedule_on(Shard& target, TimePoint time, Event event) {
+  if (&target == this) return schedule(time, std::move(event));
+  open_mailboxes_[target.index_].emplace_back(time, std::move(event));
   earliest_mail_time_ = std::min(earliest_mail_time_, time);
 }
 
 void Shard::run_events_before(TimePoint end_time) {
-  while (!entries_.empty() && entries_.top().time < end_time) {
-    const Entry entry = entries_.top();
-    entries_.pop();
-    const Callback callback = std::move(callbacks_[entry.callback_index]);
-    free_callback_indexes_.push_back(entry.callback_index);
-    now_ = entry.time;
-    callback();
+  for (TimePoint time; (time = events_.get_next_time()) < end_time;) {
+    now_ = time;
+    events_.pop_event()();
   }
   now_ = end_time;
 }
 
-TimePoint Shard::get_next_event_time() const {
-  return std::min(earliest_mail_time_, entries_.empty() ? kInfiniteFuture : entries_.top().time);
-}
+TimePoint Shard::get_next_event_time() const { return std::min(earliest_mail_time_, events_.get_next_time()); }
 
 Scheduler::Scheduler(size_t shard_count, Duration lookahead) : shards_(shard_count), lookahead_(lookahead) {
   TREECAST_CHECK(shard_count == 1 || lookahead > 0ns);
@@ -90,7 +78,7 @@ TimePoint Scheduler::publish_mailboxes() {
 void Scheduler::drain_mailboxes(Shard& target) {
   for (Shard& source : shards_) {
     Shard::Mailbox& mailbox = source.published_mailboxes_[target.index_];
-    for (auto& [time, callback] : mailbox) target.schedule(time, std::move(callback));
+    for (auto& [time, event] : mailbox) target.schedule(time, std::move(event));
     mailbox.clear();
   }
 }

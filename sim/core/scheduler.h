@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <queue>
 #include <vector>
 
 #include "base/time.h"
+#include "sim/core/event_queue.h"
 
 namespace treecast::sim {
 
@@ -23,30 +23,21 @@ class alignas(64) Shard {
  public:
   TimePoint get_time() const { return now_; }
   /// Call from this shard's events, or while the scheduler is not running.
-  void schedule(TimePoint time, Callback callback);
+  void schedule(TimePoint time, Event event);
   /// Like schedule(), for any `target`. If that is another shard, `time` is at least one lookahead in the future.
-  void schedule_on(Shard& target, TimePoint time, Callback callback);
+  void schedule_on(Shard& target, TimePoint time, Event event);
 
  private:
   friend class Scheduler;
 
-  struct Entry {
-    TimePoint time;
-    uint64_t sequence_number;
-    uint32_t callback_index;
-
-    auto operator<=>(const Entry&) const = default;
-  };
-  using Mailbox = std::vector<std::pair<TimePoint, Callback>>;
+  using Mailbox = std::vector<std::pair<TimePoint, Event>>;
 
   void run_events_before(TimePoint end_time);
   TimePoint get_next_event_time() const;
 
   TimePoint now_{};
   uint64_t event_count_ = 0;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
-  std::vector<Callback> callbacks_;
-  std::vector<uint32_t> free_callback_indexes_;
+  EventQueue events_;
   /// Both are indexed by target shard. The targets drain the published mailboxes while this shard fills the others.
   std::vector<Mailbox> open_mailboxes_;
   TimePoint earliest_mail_time_ = kInfiniteFuture;

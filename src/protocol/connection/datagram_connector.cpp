@@ -235,13 +235,14 @@ TimePoint DatagramConnector::poll(TimePoint now) {
   has_events_ = false;
   polled_entries_.clear();
   TimePoint deadline = kInfiniteFuture;
-  for (auto next = entries_.begin(); next != entries_.end();) {
-    Entry& entry = *(next++)->second;
+  for (size_t index = 0; index < entries_.size();) {
+    Entry& entry = *entries_.nth(index++)->second;
     if (entry.deadline > now && !entry.is_queued) {
       deadline = std::min(deadline, entry.deadline);
     } else if (entry.is_released || entry.phase == Phase::kHalfOpen) {
       if (entry.phase == Phase::kOpen) send_signal(entry, Kind::kReset);
       remove_entry(entry);
+      --index;
     } else {
       poll_entry(entry, now);
       polled_entries_.push_back(&entry);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 
@@ -54,7 +55,8 @@ class DatagramConnector final : public Connector {
   Transport& transport_;
   PacketNetwork& network_;
   std::function<uint64_t()> generate_random_;
-  std::map<ConnectionId, std::unique_ptr<Entry>> entries_;
+  /// Each poll reads all entries. An array lets their cache misses overlap.
+  boost::container::flat_map<ConnectionId, std::unique_ptr<Entry>> entries_;
   Entry* latest_entry_ = nullptr;  ///< Caches a look-up.
   std::map<RequestKey, ConnectionId> accepted_requests_;
   size_t half_open_count_ = 0;

@@ -28,6 +28,7 @@ void DatagramSession::start(ConnectionEnd end, ConnectionId peer_id, Duration ro
 }
 
 bool DatagramSession::is_writable() const {
+  if (send_stream_.get_unsent_size() == 0) return true;
   const Rate rate = controller_.get_pacing_rate();
   const uint64_t size = std::max<uint64_t>(rate.get_byte_count(kQueueDuration), kMaxBatchByteCount);
   return send_stream_.get_unsent_size() < std::min(size, controller_.get_window());

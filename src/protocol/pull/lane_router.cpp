@@ -36,7 +36,7 @@ void LaneRouter::add_candidate(MemberIndex node, CandidateKind kind) {
     return;
   }
   candidates_.push_back(
-      {.peer = peers_.try_emplace(node, context_, node).first->second,
+      {.peer = peers_.add_peer(node),
        .kind = kind,
        .is_earlier = node == kSenderIndex || context_.topology->plan.precedes(stripe_, node, context_.self)});
 }

@@ -3,11 +3,9 @@
 #include <deque>
 
 #include "protocol/pull/credit.h"
-#include "protocol/pull/peer.h"
+#include "protocol/pull/peer_table.h"
 
 namespace treecast {
-
-using PeerTable = std::map<MemberIndex, Peer>;
 
 /// Why a member considers a node for a stripe.
 enum class CandidateKind : uint8_t {

@@ -15,12 +15,21 @@ constexpr size_t kMaxNeedsPerQuery = 4;
 
 }  // namespace
 
+void Peer::mark_active() {
+  if (std::ranges::count(active_peers_, this) == 0)
+    active_peers_.insert(std::ranges::upper_bound(active_peers_, node_, {}, &Peer::get_node), this);
+}
+
 void Peer::add_need(const Need& need, TimePoint now) {
+  mark_active();
   needs_.push_back(need);
   unanswered_time_ = std::min(unanswered_time_, now);
 }
 
-void Peer::add_request(Range range, bool may_wait) { (may_wait ? request_.waiting : request_.immediate).insert(range); }
+void Peer::add_request(Range range, bool may_wait) {
+  mark_active();
+  (may_wait ? request_.waiting : request_.immediate).insert(range);
+}
 
 void Peer::cancel_request(Range range) {
   for (RangeSet* set : {&request_.waiting, &request_.immediate}) set->erase(range);

@@ -16,8 +16,9 @@ class Peer {
     Payload payload;
   };
 
-  Peer(const TransferContext& context, MemberIndex node)
-      : context_(context), node_(node), distance_(compute_distance(context, node)) {}
+  /// See PeerTable for `active_peers`.
+  Peer(const TransferContext& context, MemberIndex node, std::vector<Peer*>& active_peers)
+      : context_(context), active_peers_(active_peers), node_(node), distance_(compute_distance(context, node)) {}
 
   /// These take effect in send_messages().
   void add_need(const Need& need, TimePoint now);
@@ -26,6 +27,7 @@ class Peer {
   /// Completes `query` and `request` with what was added, and sends those that are not empty.
   void send_messages(HoldingsQuery query, uint32_t group_stripes, TimePoint now);
   bool has_messages() const { return !needs_.empty() || has_request(); }
+  bool has_connection() const { return connection_ != nullptr; }
 
   void handle_holdings(const Holdings& holdings, TimePoint now);
   /// The node has sent a message that answers no query, so it may have just started. Returns true if a query awaits it.
@@ -56,11 +58,13 @@ class Peer {
   TimePoint get_retry_time(TimePoint query_time) const;
 
  private:
+  void mark_active();
   bool has_request() const {
     return !request_.waiting.empty() || !request_.immediate.empty() || !request_.cancelled.empty();
   }
 
   const TransferContext& context_;
+  std::vector<Peer*>& active_peers_;
   const MemberIndex node_;
   const Distance distance_;
   std::vector<Need> needs_;

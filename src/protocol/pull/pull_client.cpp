@@ -95,9 +95,9 @@ bool PullClient::handle_request(const Record& record, const ServedLog& log, Time
 }
 
 void PullClient::answer_skipped_ranges() {
-  if (!connection_->get_capabilities().contains(Capability::kReuseMap)) return;
   const ReuseMap& reuse_map = context_.reuse_map;
   if (pending_.empty() || checked_reuse_end_ >= reuse_map.get_end()) return;
+  if (!connection_->get_capabilities().contains(Capability::kReuseMap)) return;
   const Offset begin = std::max(std::exchange(checked_reuse_end_, reuse_map.get_end()), pending_.get_ranges()[0].begin);
   bool has_overlap = false;
   Range rest{begin, pending_.get_upper_bound()};

@@ -29,6 +29,7 @@ void PullServer::handle_query(const HoldingsQuery& query, MemberIndex origin, Ti
   const Announcement& announcement = context_.get_announcement();
   if (query.revision < announcement.get_revision()) context_.send_offer(origin);
   if (query.revision / Announcement::kRevisionsPerGeneration != announcement.generation) return;
+  oldest_query_time_ = std::min(oldest_query_time_, now);
   children_[origin] = {now, query.received_end, query.group};
   for (PullClient& client : clients_) {
     if (client.get_member() == origin) client.record_activity(now);
@@ -61,9 +62,16 @@ void PullServer::poll(const ServedLog& log, PollTimer& timer) {
   send_records(log, timer);
   for (const auto& [origin, query] : queries_) answer_query(query, origin, log, timer.now);
   queries_.clear();
-  std::erase_if(children_,
-                [&](const auto& entry) { return timer.now - entry.second.query_time > 2 * kRefreshInterval; });
+  remove_silent_children(timer.now);
   log.reader.set_cache_begin(find_cache_begin(log, timer.now));
+}
+
+void PullServer::remove_silent_children(TimePoint now) {
+  const TimePoint min_time = now - 2 * kRefreshInterval;
+  if (oldest_query_time_ >= min_time) return;
+  std::erase_if(children_, [&](const auto& entry) { return entry.second.query_time < min_time; });
+  oldest_query_time_ = now;
+  for (const auto& [member, child] : children_) oldest_query_time_ = std::min(oldest_query_time_, child.query_time);
 }
 
 void PullServer::send_records(const ServedLog& log, PollTimer& timer) {

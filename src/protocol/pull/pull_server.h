@@ -35,6 +35,7 @@ class PullServer {
   std::span<const Offset> get_awaited_ends() const { return awaited_ends_; }
 
  private:
+  void remove_silent_children(TimePoint now);
   /// Gives the clients one record each in turn.
   void send_records(const ServedLog& log, PollTimer& timer);
   void sample_uplink(TimePoint now);
@@ -51,6 +52,7 @@ class PullServer {
   std::unique_ptr<Listener> listener_;
   std::list<PullClient> clients_;
   std::map<MemberIndex, Child> children_;
+  TimePoint oldest_query_time_ = kInfiniteFuture;  ///< No query in children_ is older.
   std::vector<std::pair<MemberIndex, HoldingsQuery>> queries_;
   Offset requested_end_ = 0;
   std::array<Offset, kMaxStripeCount> awaited_ends_{};

@@ -20,9 +20,9 @@ void Puller::visit_cursors(const auto& visit) {
 
 void Puller::handle_holdings(const Holdings& holdings, MemberIndex origin, TimePoint now) {
   if (holdings.token != token_) return handle_unsolicited_message(origin, now);
-  const auto peer = peers_.find(origin);
-  if (peer == peers_.end()) return;
-  peer->second.handle_holdings(holdings, now);
+  Peer* const peer = peers_.find_peer(origin);
+  if (peer == nullptr) return;
+  peer->handle_holdings(holdings, now);
   for (const StripeHoldings& entry : holdings.stripes) {
     Cursor* const cursor = entry.need.cursor_index == kLive ? &live_ : backfill_ ? &*backfill_ : nullptr;
     if (cursor == nullptr) continue;
@@ -32,8 +32,8 @@ void Puller::handle_holdings(const Holdings& holdings, MemberIndex origin, TimeP
 }
 
 void Puller::handle_unsolicited_message(MemberIndex origin, TimePoint now) {
-  const auto peer = peers_.find(origin);
-  if (peer != peers_.end() && peer->second.handle_unsolicited_message(now))
+  Peer* const peer = peers_.find_peer(origin);
+  if (peer != nullptr && peer->handle_unsolicited_message(now))
     visit_cursors([](Cursor& cursor) { cursor.request_review(); });
 }
 
@@ -49,7 +49,9 @@ void Puller::handle_overdue_need(const Need& need, TimePoint now) {
 }
 
 void Puller::receive_records(const Sink& sink, TimePoint now) {
-  for (auto& [node, peer] : peers_) {
+  // A delivery cancels requests only at its own peer, so the list does not change.
+  for (Peer* const active_peer : peers_.get_active_peers()) {
+    Peer& peer = *active_peer;
     const uint64_t close_count = peer.get_close_count();
     while (const std::optional<Peer::Delivery> delivery = peer.receive_delivery(now))
       handle_delivery(peer, *delivery, sink, now);
@@ -88,17 +90,18 @@ void Puller::poll(const CursorDemand& live, const CursorDemand& backfill, PollTi
     backfill_.reset();
     live_.request_review();
   }
-  for (auto& [node, peer] : peers_) {
-    if (!peer.has_messages()) continue;
-    peer.send_messages({.token = token_,
-                        .timestamp = to_timestamp(timer.now),
-                        .revision = context_.get_announcement().get_revision(),
-                        .roster_tag = context_.roster_tag,
-                        .reuse_end = context_.reuse_map.get_end(),
-                        .received_end = replica_.get_received().get_upper_bound(),
-                        .group = build_group_report(node)},
-                       live.group_stripes, timer.now);
+  for (Peer* const peer : peers_.get_active_peers()) {
+    if (!peer->has_messages()) continue;
+    peer->send_messages({.token = token_,
+                         .timestamp = to_timestamp(timer.now),
+                         .revision = context_.get_announcement().get_revision(),
+                         .roster_tag = context_.roster_tag,
+                         .reuse_end = context_.reuse_map.get_end(),
+                         .received_end = replica_.get_received().get_upper_bound(),
+                         .group = build_group_report(peer->get_node())},
+                        live.group_stripes, timer.now);
   }
+  peers_.remove_inactive_peers();
 }
 
 void Puller::set_reception(StripeIndex stripe, GroupReception reception) {

@@ -51,7 +51,7 @@ class Puller {
   const Replica& replica_;
   const MissingBytes& missing_;
   const Token token_;
-  PeerTable peers_;
+  PeerTable peers_{context_};
   std::array<Pacer, kMaxStripeCount> site_pacers_;
   Cursor live_;
   std::optional<Cursor> backfill_;
