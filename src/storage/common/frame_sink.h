@@ -66,7 +66,8 @@ class FrameSink {
   /// Stores a verified frame, whose header and payload are the concatenation of `pieces`. Frames usually come in log
   /// order, but during re-verification, rewrites of damaged frames interleave with appends of new content frames.
   /// A dataset's content frame must have passed write_content(), and `pieces` need only hold its header.
-  /// To make room, a stream may trim frames that end at or below `release_offset`.
+  /// The bytes of `pieces` must stay valid until flush(). To make room, a stream may trim frames that end at or below
+  /// `release_offset`.
   virtual WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) = 0;
   /// Starts to store a dataset's verified content, between the commits of the manifest and the trailer. Outside the
   /// content offsets `changed`, the disk holds these bytes already. Concurrent calls have disjoint ranges.
@@ -89,6 +90,8 @@ class FrameSink {
   }
   /// See ReplicaStatus::spool_window.
   virtual std::optional<uint64_t> get_spool_window() const { return std::nullopt; }
+  /// True if another process reads each frame as soon as it is written, so that no write may wait for a larger batch.
+  virtual bool has_live_reader() const { return false; }
   /// Stored bytes failed re-verification.
   virtual void mark_damaged() {}
 

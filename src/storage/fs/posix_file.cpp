@@ -227,6 +227,7 @@ void PosixFile::write_dense(uint64_t offset, std::span<const ByteView> pieces, M
   if (size == 0 || aligned_buffer.empty() || !prefers_direct || !prepare_direct_io()) return write_buffered({0, size});
 
   const Range aligned{-offset % kDirectAlignment, size - (offset + size) % kDirectAlignment};
+  write_buffered({0, aligned.begin});  // In order, because a stream's reader takes the file's size for the written one.
   for (uint64_t begin = aligned.begin; begin < aligned.end; begin += aligned_buffer.size()) {
     const Range range = aligned.intersect({begin, begin + aligned_buffer.size()});
     const MutableByteView buffer = aligned_buffer.first(range.size());
@@ -237,7 +238,6 @@ void PosixFile::write_dense(uint64_t offset, std::span<const ByteView> pieces, M
     }
     write_direct(offset + begin, buffer);
   }
-  write_buffered({0, aligned.begin});
   write_buffered({aligned.end, size});
 }
 

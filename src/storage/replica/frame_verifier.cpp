@@ -13,7 +13,7 @@ constexpr uint64_t kFullBatchSize = 3 * kMiB;
 /// Bounds a job's duration when each chunk is a file of its own.
 constexpr size_t kFullBatchChunkCount = 256;
 constexpr size_t kMaxJobCount = 16;
-/// In the middle of a large dataset, a batch may take this long to fill. At 1 Gbit/s, a direct write for each frame
+/// In the middle of a large log, a batch may take this long to fill. At 1 Gbit/s, a direct write for each frame
 /// costs half as much CPU time again (journal/receiver-write-path.md).
 constexpr Duration kMaxBatchDelay = 60ms;
 constexpr Offset kMinDelayedOffset = 32 * kMiB;
@@ -46,9 +46,12 @@ TimePoint FrameVerifier::start_jobs(TimePoint now) {
   return job_count_ == 0 ? batch_deadline_ : kInfiniteFuture;
 }
 
+bool FrameVerifier::is_new_content(const PendingFrame& frame) const {
+  return frame.header.kind == FrameKind::kContent && !context_.window.get_stored().contains(frame.range);
+}
+
 bool FrameVerifier::needs_write(const PendingFrame& frame) const {
-  return context_.transfer.kind == TransferKind::kDataset && frame.header.kind == FrameKind::kContent &&
-         !context_.window.get_stored().contains(frame.range);
+  return context_.transfer.kind == TransferKind::kDataset && is_new_content(frame);
 }
 
 bool FrameVerifier::start_job(TimePoint now) {
@@ -61,7 +64,8 @@ bool FrameVerifier::start_job(TimePoint now) {
       batch_deadline_ = frames.empty() ? kInfiniteFuture : std::min(batch_deadline_, now + kMaxBatchDelay);
       if (frames.empty() || job_count_ > 0) return false;
       const bool may_wait = !has_trailer_ && frames.front()->range.begin >= kMinDelayedOffset &&
-                            needs_write(*frames.front()) && context_.window.get_skipped().empty();
+                            is_new_content(*frames.front()) && context_.window.get_skipped().empty() &&
+                            !context_.sink->has_live_reader();
       if (may_wait && now < batch_deadline_) return false;
       break;
     }

@@ -35,6 +35,7 @@ class FrameVerifier {
 
   /// Returns false if no batch is due.
   bool start_job(TimePoint now);
+  bool is_new_content(const PendingFrame& frame) const;
   /// True if the job that verifies `frame` writes its payload.
   bool needs_write(const PendingFrame& frame) const;
   static void hash_payloads(Batch& batch);

@@ -11,9 +11,9 @@ namespace treecast {
 FrameWriter::Result FrameWriter::write_batch(const std::vector<Frame>& frames, Offset release_offset) {
   if (std::exchange(has_incomplete_batch_, true)) throw Error("an earlier batch of frames could not be written");
   Result result;
+  std::vector<Payload> unflushed;
   for (const Frame& frame : frames) {
-    const Payload bytes = join_small_pieces(frame.bytes);
-    const Pieces pieces = list_pieces(bytes);
+    const Pieces pieces = list_pieces(unflushed.emplace_back(join_small_pieces(frame.bytes)));
     if (frame.changed) {
       sink_->write_header(frame.header, pieces, *frame.changed);
     } else if (!frame.is_stored) {

@@ -1,5 +1,7 @@
 #include "storage/stream/segment_cursor.h"
 
+#include <tuple>
+
 #include "storage/log/header_file.h"
 #include "treecast/error.h"
 
@@ -46,6 +48,11 @@ std::optional<FrameHeader> SegmentCursor::advance_to(Offset end) {
     last_header = std::move(header);
   }
   return last_header;
+}
+
+bool SegmentCursor::lock_segment() const {
+  std::ignore = file_->try_lock_record(LockMode::kShared);
+  return file_->try_lock(LockMode::kShared);
 }
 
 bool SegmentCursor::is_unlinked(const SpoolFiles& files) const {

@@ -20,7 +20,9 @@ class SegmentCursor {
 
   /// Keeps the receiver from trimming this segment, and thus all later ones, for the lifetime of this object.
   /// Returns false if the segment is being deleted.
-  [[nodiscard]] bool lock_segment() const { return file_->try_lock(LockMode::kShared); }
+  [[nodiscard]] bool lock_segment() const;
+  /// True if another object has called lock_segment(). Unlike an attempt to lock, it disturbs no reader.
+  bool has_reader() const { return file_->has_record_lock(); }
 
   LogPosition get_begin() const { return begin_; }
   LogPosition get_position() const { return position_; }

@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "base/buffer_pool.h"
 #include "storage/fs/io_error.h"
+#include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"
 #include "storage/stream/segment_cursor.h"
 #include "storage/stream/unreadable_segments.h"
@@ -16,18 +18,11 @@ constexpr uint64_t kMinSegmentCount = 8;
 /// The synced bytes that stay in the page cache for readers and repairs. See journal/stream-spool.md.
 constexpr uint64_t kCachedSize = 32 * kMiB;
 constexpr uint64_t kMinEvictionSize = 2 * kMiB;
+constexpr uint64_t kAlignedBufferSize = 2 * kHugePageSize;
 
 /// True for one offset in 2,048. Ending segments there bounds the frames that a seek or a restart visits when frames
 /// are small, and, unlike a counter, gives the same segments when frames are written again after a crash.
 bool is_forced_boundary(Offset offset) { return (offset * 0x9e3779b97f4a7c15) >> 53 == 0; }
-
-/// A bad block must not keep its segment from being trimmed.
-std::optional<Digest> load_checksum_if_readable(const Spool& spool, Offset end) try {
-  return spool.load_checksum(end);
-} catch (const IoError& error) {
-  if (error.error_number != EIO) throw;
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -61,7 +56,7 @@ void Spool::recover() {
   evict_unsynced_segments();
   // Eviction is only advice, so the frames that remain are also written again.
   const LogPosition end = verify_frames(checkpoint.synced_end, [this](const FrameHeader& header, ByteView frame) {
-    write_pieces(header.log_offset, {&frame, 1});
+    write_pieces(header.log_offset, {&frame, 1}, WriteMode::kCached);
   });
   truncate(end.log_offset);
   sync(end);
@@ -148,6 +143,27 @@ std::optional<Digest> Spool::load_checksum(Offset end) const {
   return checksum;
 }
 
+// The segment's first header has the checksum, whereas load_checksum() reads all headers of the previous segment. A bad
+// block must not keep that segment from being trimmed.
+std::optional<Digest> Spool::load_checksum_before(LogPosition segment) const try {
+  Bytes bytes(compute_header_size(kMaxStreamChunkCount, /*is_chained=*/true));
+  read(segment.log_offset, bytes);
+  const auto header = verify_frame_header(bytes, files_.get_transfer_id(), segment.log_offset, verifier_);
+  return header && header->previous_checksum ? header->previous_checksum : load_checksum(segment.log_offset);
+} catch (const IoError& error) {
+  if (error.error_number != EIO) throw;
+  return std::nullopt;
+}
+
+bool Spool::has_live_reader() const {
+  if (open_file_ && open_segment_ == segments_.back() && open_file_->has_record_lock()) return true;
+  const auto has_reader = [this](LogPosition segment) {
+    const std::optional<SegmentCursor> cursor = SegmentCursor::open(files_, segment, segment);
+    return cursor && cursor->has_reader();
+  };
+  return std::any_of(segments_.end() - std::min<ptrdiff_t>(2, std::ssize(segments_)), segments_.end(), has_reader);
+}
+
 // Durable, because a sender writes other frames at these offsets next, and the old ones must not reappear.
 void Spool::truncate(Offset end) {
   end_ = end;
@@ -165,23 +181,26 @@ void Spool::truncate(Offset end) {
   file->sync();
 }
 
-void Spool::prepare_segment(LogPosition position) {
+bool Spool::needs_segment(LogPosition position) const {
   const Offset offset = position.log_offset;
+  if (segments_.empty() || position < segments_.front()) return true;
+  if (offset < end_ || position == segments_.back()) return false;
+  return offset - segments_.back().log_offset >= segment_size_ || is_forced_boundary(offset);
+}
+
+void Spool::prepare_segment(LogPosition position) {
+  if (!needs_segment(position)) return;
   const bool is_first = segments_.empty() || position < segments_.front();
-  if (!is_first) {
-    if (offset < end_ || position == segments_.back()) return;
-    if (offset - segments_.back().log_offset < segment_size_ && !is_forced_boundary(offset)) return;
-  }
   file_system_.open_file(files_.get_segment_path(position), OpenMode::kWrite);
   files_.save_checkpoint(get_checkpoint());
   const std::lock_guard lock(mutex_);
   segments_.insert(is_first ? segments_.begin() : segments_.end(), position);
 }
 
-void Spool::write(LogPosition position, std::span<const ByteView> pieces) {
+void Spool::write(LogPosition position, std::span<const ByteView> pieces, WriteMode mode) {
   const bool is_overwrite = position.log_offset < end_;
   prepare_segment(position);
-  write_pieces(position.log_offset, pieces);
+  write_pieces(position.log_offset, pieces, mode);
   if (!is_overwrite) return;
   // recover() takes valid frames below synced_end for durable, so this one must become durable or invalid.
   try {
@@ -204,17 +223,20 @@ void Spool::evict_cache() {
   }
 }
 
-void Spool::write_pieces(Offset offset, std::span<const ByteView> pieces) {
+void Spool::write_pieces(Offset offset, std::span<const ByteView> pieces, WriteMode mode) {
   const LogPosition segment = find_segment(offset).first;
   if (!open_file_ || open_segment_ != segment) {
     open_file_ = file_system_.open_file(files_.get_segment_path(segment), OpenMode::kWrite);
     open_segment_ = segment;
   }
-  for (const ByteView piece : pieces) {
-    open_file_->write(offset - segment.log_offset, piece);
-    offset += piece.size();
+  const uint64_t file_offset = offset - segment.log_offset;
+  if (mode == WriteMode::kUncached) {
+    open_file_->write_uncached(file_offset, pieces, allocate_buffer(kAlignedBufferSize).bytes);
+  } else {
+    // One write lets the kernel use large folios, and wakes a reader once.
+    open_file_->write(file_offset, pieces.size() == 1 ? pieces.front() : join_pieces(pieces).bytes);
   }
-  end_ = std::max(end_, offset);
+  end_ = std::max(end_, offset + count_bytes(pieces));
   const std::lock_guard lock(mutex_);
   if (unsynced_files_.empty() || unsynced_files_.back() != open_file_) unsynced_files_.push_back(open_file_);
 }
@@ -261,7 +283,7 @@ void Spool::extend_gap(Range lost) {
 void Spool::trim(Offset offset) {
   std::vector<LogPosition> trimmed_segments;
   while (segments_.size() > 1 && segments_[1].log_offset <= offset) {
-    const std::optional<Digest> checksum = load_checksum_if_readable(*this, segments_[1].log_offset);
+    const std::optional<Digest> checksum = load_checksum_before(segments_[1]);
     const std::lock_guard lock(mutex_);
     checkpoint_.trimmed_checksum = checksum;
     trimmed_segments.push_back(segments_.front());

@@ -14,6 +14,11 @@ namespace treecast {
 /// others.
 class Spool {
  public:
+  enum class WriteMode : uint8_t {
+    kCached,
+    kUncached,  ///< See File::write_uncached().
+  };
+
   /// `capacity` is the size that the owner keeps the spool within, and determines the size of the segments.
   /// A sender sets `has_durable_synced_end`, or after a power loss a damaged frame could pass for a torn one.
   Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity, bool has_durable_synced_end = false);
@@ -32,10 +37,14 @@ class Spool {
   /// Returns the checksum of the frames below the frame boundary `end`, or nullopt if damage makes it unreadable.
   std::optional<Digest> load_checksum(Offset end) const;
 
+  /// True if a reader is in one of the last two segments, and will therefore soon read new frames.
+  bool has_live_reader() const;
+
+  bool needs_segment(LogPosition position) const;
   /// Starts a new segment if the frame at `position` needs one, which lets the previous one be trimmed.
   void prepare_segment(LogPosition position);
   /// Appends the frames that start at `position`, or overwrites damaged ones.
-  void write(LogPosition position, std::span<const ByteView> pieces);
+  void write(LogPosition position, std::span<const ByteView> pieces, WriteMode mode = WriteMode::kCached);
   /// Makes the written frames durable. `end` is at or below the end of those written before the call.
   void sync(LogPosition end);
   /// Returns the ranges that are not stored.
@@ -69,7 +78,8 @@ class Spool {
 
  private:
   void evict_unsynced_segments() const;
-  void write_pieces(Offset offset, std::span<const ByteView> pieces);
+  std::optional<Digest> load_checksum_before(LogPosition segment) const;
+  void write_pieces(Offset offset, std::span<const ByteView> pieces, WriteMode mode);
   void truncate(Offset end);
 
   const SpoolFiles files_;

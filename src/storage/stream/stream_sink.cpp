@@ -44,6 +44,7 @@ StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, cons
       ahead_frames_(file_system, spool_.get_files().get_directory() / "ahead", capacity) {}
 
 StoredLog StreamSink::open() {
+  pending_.reset();
   restore_unreadable_segments(spool_.get_files());
   if (std::exchange(has_bad_block_, false)) replace_unreadable_segments(spool_.get_files());
   try {
@@ -247,13 +248,16 @@ LogPosition StreamSink::select_verification_begin() {
 FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<const ByteView> pieces,
                                          Offset release_offset) {
   spool_.raise_release_offset(release_offset);
-  if (header.log_offset > spool_.get_end()) return write_ahead(header, pieces, release_offset);
+  if (header.log_offset != get_end() || spool_.needs_segment(get_begin_position(header))) flush();
+  if (header.log_offset > get_end()) return write_ahead(header, pieces, release_offset);
   WriteResult result;
-  if (header.log_offset == spool_.get_end()) {
+  const bool is_append = header.log_offset == get_end();
+  if (is_append) {
     spool_.prepare_segment(get_begin_position(header));
     result = trim_to_capacity(header.get_log_end(), release_offset);
   }
-  if (result.is_written) write_to_spool(header, pieces);
+  if (result.is_written) queue_write(header, pieces);
+  if (!is_append) flush();
   return result;
 }
 
@@ -275,7 +279,8 @@ void StreamSink::commit(const FrameHeader& header, ByteView /*section*/) {
         !verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()))) {
       throw Error(fmt::format("cannot read back the frame at log offset {}", header.log_offset));
     }
-    write_to_spool(header, std::array{ByteView(frame)});
+    queue_write(header, std::array{ByteView(frame)});
+    flush();
   }
   ahead_frames_.erase_below(header.get_log_end());
   verify_chain(commit_chain_, header);
@@ -290,11 +295,23 @@ void StreamSink::verify_chain(ChainVerifier& chain, const FrameHeader& header) t
   throw;
 }
 
-void StreamSink::write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces) {
+void StreamSink::queue_write(const FrameHeader& header, std::span<const ByteView> pieces) {
   verify_chain(write_chain_, header);
+  if (!pending_) pending_ = {.begin = get_begin_position(header)};
+  pending_->last_header = header;
+  pending_->pieces.insert(pending_->pieces.end(), pieces.begin(), pieces.end());
+}
+
+// The page cache serves only readers; neighbours are served from the replica's window. See journal/stream-costs.md.
+void StreamSink::flush() {
+  if (!pending_) return;
+  const PendingWrite pending = *std::exchange(pending_, std::nullopt);
+  const FrameHeader& header = pending.last_header;
   try {
     spool_.evict_cache();
-    spool_.write(get_begin_position(header), pieces);
+    has_live_reader_ = spool_.has_live_reader();
+    const bool is_cached = has_live_reader_ || header.log_offset < spool_.get_end();
+    spool_.write(pending.begin, pending.pieces, is_cached ? Spool::WriteMode::kCached : Spool::WriteMode::kUncached);
   } catch (const IoError& error) {
     const LogPosition segment = spool_.find_segment(header.log_offset).first;
     const Range range{0, header.get_log_end() - segment.log_offset};

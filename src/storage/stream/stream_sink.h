@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "storage/common/frame_sink.h"
+#include "storage/fs/pieces.h"
 #include "storage/stream/ahead_frames.h"
 #include "storage/stream/chain_verifier.h"
 #include "storage/stream/replaced_spools.h"
@@ -22,8 +23,10 @@ class StreamSink final : public FrameSink {
 
   StoredLog open() override;
   WriteResult write(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset) override;
+  void flush() override;
   void commit(const FrameHeader& header, ByteView section) override;
   std::optional<uint64_t> get_spool_window() const override;
+  bool has_live_reader() const override { return has_live_reader_; }
   void sync(Offset end, uint64_t content_size) override { spool_.sync({end, content_size}); }
   /// The synced trailer frame is the stream's end.
   void publish() override {}
@@ -46,11 +49,20 @@ class StreamSink final : public FrameSink {
     uint64_t durable_run_id = 0;
   };
 
+  /// Consecutive frames of one segment, which share a write.
+  struct PendingWrite {
+    LogPosition begin;
+    FrameHeader last_header;
+    Pieces pieces;
+  };
+
   StoredLog open_spool();
+  Offset get_end() const { return pending_ ? pending_->last_header.get_log_end() : spool_.get_end(); }
   void apply_skip(const SkipRequest& skip);
   WriteResult write_ahead(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset);
   void verify_chain(ChainVerifier& chain, const FrameHeader& header);
-  void write_to_spool(const FrameHeader& header, std::span<const ByteView> pieces);
+  /// The frame follows those of pending_, if there are any.
+  void queue_write(const FrameHeader& header, std::span<const ByteView> pieces);
   RangeSet read_stored(Offset offset, MutableByteView output, OpenMode mode) const;
   /// Trims until the log up to `end` fits, or reports why it does not.
   WriteResult trim_to_capacity(Offset end, Offset release_offset);
@@ -75,8 +87,10 @@ class StreamSink final : public FrameSink {
   const Verifier verifier_;
   Spool spool_;
   AheadFrames ahead_frames_;
-  ChainVerifier write_chain_;   ///< Readers see a frame as soon as it is written, before its commit.
-  ChainVerifier commit_chain_;  ///< Also covers the stored frames that follow a repaired one.
+  std::optional<PendingWrite> pending_;
+  std::atomic<bool> has_live_reader_ = false;  ///< At the latest write.
+  ChainVerifier write_chain_;                  ///< Readers see a frame as soon as it is written, before its commit.
+  ChainVerifier commit_chain_;                 ///< Also covers the stored frames that follow a repaired one.
   std::mutex verification_mutex_;
   RangeSet unverified_;  ///< Retained bytes that the pipeline does not re-verify, and that read() has not verified yet.
   std::optional<ReplacedSpools> replaced_spools_;

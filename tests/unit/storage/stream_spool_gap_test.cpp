@@ -13,7 +13,9 @@ TEST_F(StreamSpoolTest, FramesAfterAHoleAreServedAtOnceAndReadOnlyAfterIt) {
   sink.open();
   const auto write_frame = [&](const FrameHeader& header) {
     const Bytes frame = sender_->read({header.log_offset, header.get_log_end()});
-    return sink.write(header, std::array{ByteView(frame)}, 0).is_written;
+    const bool is_written = sink.write(header, std::array{ByteView(frame)}, 0).is_written;
+    sink.flush();
+    return is_written;
   };
   for (const size_t index : {3, 4, 0}) ASSERT_TRUE(write_frame(headers[index]));
   EXPECT_FALSE(write_frame(headers.back())) << "it would take the space of the hole";
