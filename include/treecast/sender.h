@@ -71,9 +71,13 @@ struct SenderOptions {
   /// A supervisor repeats the push after a temporary failure. The repetition is then superseded by every command that
   /// began after the first attempt.
   bool is_repeated_on_failure = false;
-  /// If set, called at each reload, which applies only the roster. Returns the names of the other settings that have
-  /// changed in their source, such as a configuration file. The reload names them, or the Error that this throws.
+  /// If set, called at each reload. Returns the names of the settings that have changed in their source, such as a
+  /// configuration file, and that a reload does not apply. The reload names them, or the Error that this throws.
   std::function<std::vector<std::string>()> list_changed_settings;
+  /// Each site's `ingress-rate`, `upstream` and `gateways`, in TOML. A reload reads it again.
+  std::filesystem::path sites_file;
+  /// If set, called at each reload to update the caps. If it throws Error, the reload changes nothing.
+  std::function<void(std::optional<uint64_t>& max_rate, std::optional<uint64_t>& max_site_rate)> update_rates;
 };
 
 struct DatasetInput {

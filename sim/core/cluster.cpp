@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "crypto/sha256.h"
+#include "topology/sites_file.h"
 #include "treecast/error.h"
 
 namespace treecast::sim {
@@ -23,6 +24,15 @@ uint32_t count_site_receivers(const ClusterOptions& options, uint32_t number) {
     return uint64_t{options.receiver_count} * (options.site_count - first_number) / options.site_count;
   };
   return count_from(number) - count_from(number + 1);
+}
+
+SitesFile apply_sites(std::string_view text, Roster roster) {
+  std::vector<std::string> names;
+  for (size_t number = roster.site_names.size(); number-- > 0;) names.push_back(fmt::format("site{}", number));
+  roster.site_names.swap(names);
+  SitesFile file = parse_sites_file(text, std::move(roster));
+  file.roster.site_names.swap(names);
+  return file;
 }
 
 }  // namespace
@@ -54,7 +64,9 @@ Cluster::Cluster(ClusterOptions options)
   add_sender_host();
   options_.plan.chain_sites |= options_.data_path == DataPath::kRelay && !options_.has_independent_sites;
   options_.plan.sender_site = options_.site_count - 1;
-  topology_ = build_topology(build_roster(std::move(rows)), options_.plan);
+  SitesFile sites = apply_sites(options_.sites, build_roster(std::move(rows)));
+  ingress_rates_ = std::move(sites.ingress_rates);
+  topology_ = build_topology(std::move(sites.roster), options_.plan);
 }
 
 void Cluster::add_site(uint32_t number, std::vector<RosterRow>& rows) {

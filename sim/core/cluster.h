@@ -46,6 +46,7 @@ struct ClusterOptions {
   DataPath data_path = DataPath::kMulticast;
   uint32_t unicast_rack_count = 0;  ///< This many racks, the last ones, have no multicast.
   PlanParameters plan;
+  std::string sites;                   ///< The text of --sites, in which the sites are named site0, site1 and so on.
   bool has_independent_sites = false;  ///< See SenderOptions.
   Duration receiver_clock_offset{};    ///< The lead of the receivers' wall clocks over the virtual time.
   double keyed_share = 0;              ///< This share of the receivers, evenly spread, has host keys.
@@ -72,6 +73,8 @@ class Cluster {
   /// Site 0 holds the sender.
   Domain& get_site(uint32_t number) { return network_.get_domains(Level::kSite)[options_.site_count - 1 - number]; }
   const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
+  /// From ClusterOptions::sites, by the roster's site index.
+  const std::vector<std::optional<Rate>>& get_ingress_rates() const { return ingress_rates_; }
   /// Of the latest key. The reference stays valid after add_key().
   const Signer& get_signer() const { return signers_.back(); }
   /// The keys before the latest one, newest first.
@@ -109,6 +112,7 @@ class Cluster {
   Verifier verifier_{receiver_keys_};
   Verifier receiver_verifier_{receiver_keys_};
   std::shared_ptr<const Topology> topology_;
+  std::vector<std::optional<Rate>> ingress_rates_;
   std::deque<Processor> processors_;  ///< By host.
   std::deque<Node> nodes_;
 };

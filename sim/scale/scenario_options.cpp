@@ -131,6 +131,14 @@ void add_transfer_options(CLI::App& command, VirtualTransferOptions& options) {
   add_parsed(command, "--stream-rate", options.sender.stream_rate, parse_positive_rate, "Send a stream at this rate");
   add_parsed(command, "--buffer", options.sender.stream_buffer_size, parse_size, "The stream's buffer (2GB)");
   add_count(command, "--stripes", options.cluster.plan.stripe_count, kMaxStripeCount, "Stripe count");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--site-settings",
+          [&options](const std::vector<std::string>& lines) {
+            for (const std::string& line : lines) options.cluster.sites += line + "\n";
+          },
+          "Lines of a sites file, such as site.site1.ingress-rate='20mbit'")
+      ->take_all();
   command.add_flag("--chain-sites", options.cluster.plan.chain_sites, "As for treecast send");
   command.add_flag("--no-chain-sites", options.cluster.has_independent_sites, "As for treecast send");
   command.add_option("--max-children", options.cluster.plan.max_children, "Children per head and stripe");

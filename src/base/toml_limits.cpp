@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cctype>
+
 #include "base/bytes.h"
 #include "treecast/error.h"
 
@@ -23,6 +25,13 @@ void check_toml_limits(std::string_view text, size_t max_size) {
     }
     previous = character;
   }
+}
+
+std::string normalize_toml_key(std::string_view key) {
+  std::string name(key);
+  for (char& character : name)
+    character = character == '_' ? '-' : static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+  return name;
 }
 
 }  // namespace treecast

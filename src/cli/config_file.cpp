@@ -43,10 +43,7 @@ toml::table parse_config_file(const std::string& path) {
 Settings normalize_keys(const toml::table& table) {
   Settings settings;
   for (const auto& [key, value] : table) {
-    std::string name(key.str());
-    for (char& character : name) {
-      character = character == '_' ? '-' : static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-    }
+    const std::string name = normalize_toml_key(key.str());
     if (!settings.emplace(name, &value).second) {
       throw_config_error(value.source(), fmt::format("'{}' is set twice", name));
     }

@@ -78,6 +78,7 @@ void add_sender_options(CLI::App& command, SenderOptions& options) {
     command.add_flag("--force-roster", options.forces_roster, "Accept --roster without a majority of the previous one");
   }
   add_file_option(command, "--roster", options.roster_file, "CSV with the columns name,address,site,rack")->required();
+  add_file_option(command, "--sites", options.sites_file, "TOML with each site's ingress-rate, upstream and gateways");
   add_file_option(command, "--key", options.key_file, "sender.key")->required();
   add_state_directory_option(command, options.state_directory);
   add_file_option(command, "--report", options.report_file, "Write the JSON report to this file");

@@ -1,1 +1,3 @@
+find_package(tomlplusplus REQUIRED)
 treecast_add_module(topology treecast_base csv unistring)
+target_link_libraries(treecast_topology PRIVATE tomlplusplus::tomlplusplus)

@@ -26,9 +26,11 @@ struct EncodedMember {
 /// After the members come the optional columns in ascending order, each as this tag and its values. A column that no
 /// member uses is omitted, so that it does not change the roster's digest.
 enum class OptionalColumn : uint8_t {
-  kArchives = 1,  ///< A RangeSet of member indexes.
-  kPublicKeys,    ///< A RangeSet of member indexes, and the key of each.
-  kMaxValue = kPublicKeys
+  kArchives = 1,   ///< A RangeSet of member indexes.
+  kPublicKeys,     ///< A RangeSet of member indexes, and the key of each.
+  kGateways,       ///< A RangeSet of member indexes.
+  kUpstreamSites,  ///< Roster::upstream_sites.
+  kMaxValue = kUpstreamSites
 };
 
 void encode_optional_columns(const Roster& roster, Encoder& encoder) {
@@ -42,6 +44,28 @@ void encode_optional_columns(const Roster& roster, Encoder& encoder) {
   for (const std::optional<MemberKey>& key : roster.public_keys) {
     if (key) encoder(*key);
   }
+  RangeSet gateways;
+  for (const MemberIndex gateway : roster.gateways) gateways.insert_value(gateway);
+  if (!gateways.empty()) encoder(OptionalColumn::kGateways, gateways);
+  if (!roster.upstream_sites.empty()) encoder(OptionalColumn::kUpstreamSites, roster.upstream_sites);
+}
+
+bool decode_upstream_sites(Decoder& decoder, std::vector<RosterRow>& rows) {
+  std::vector<std::optional<uint32_t>> upstream_sites;
+  decoder(upstream_sites);
+  std::vector<std::string> site_names;
+  for (const RosterRow& row : rows) {
+    if (site_names.empty() || site_names.back() != row.site) site_names.push_back(row.site);
+  }
+  if (upstream_sites.size() != site_names.size()) return false;
+  const std::optional<uint32_t> highest_site = std::ranges::max(upstream_sites);
+  if (!highest_site || *highest_site >= site_names.size()) return false;
+  size_t site = 0;
+  for (RosterRow& row : rows) {
+    if (row.site != site_names[site]) ++site;
+    if (upstream_sites[site]) row.upstream_site = site_names[*upstream_sites[site]];
+  }
+  return true;
 }
 
 /// Returns false unless the rest of the input is what encode_optional_columns() writes.
@@ -69,6 +93,16 @@ bool decode_optional_columns(Decoder& decoder, std::vector<RosterRow>& rows) {
         }
         break;
       }
+      case OptionalColumn::kGateways: {
+        RangeSet gateways;
+        decoder(gateways);
+        if (gateways.empty() || gateways.get_upper_bound() > rows.size()) return false;
+        for (size_t index = 0; index < rows.size(); ++index) rows[index].is_gateway = gateways.contains_value(index);
+        break;
+      }
+      case OptionalColumn::kUpstreamSites:
+        if (rows.empty() || !decode_upstream_sites(decoder, rows)) return false;
+        break;
     }
   }
   return decoder.is_valid();
@@ -125,6 +159,7 @@ void append_member(Roster& roster, RosterRow row) {
     roster.public_keys.resize(roster.members.size());
     roster.public_keys.push_back(row.public_key);
   }
+  if (row.is_gateway) roster.gateways.push_back(static_cast<MemberIndex>(roster.members.size()));
   if (is_new_site) roster.site_names.push_back(std::move(row.site));
   if (is_new_rack) roster.rack_names.push_back(std::move(row.rack));
   roster.members.push_back({.name = std::move(row.name),
@@ -132,7 +167,19 @@ void append_member(Roster& roster, RosterRow row) {
                             .site = static_cast<uint32_t>(roster.site_names.size() - 1),
                             .rack = static_cast<uint32_t>(roster.rack_names.size() - 1),
                             .host = is_first ? 0 : roster.members.back().host + (is_new_host ? 1 : 0),
-                            .role = row.role});
+                            .role = row.role,
+                            .is_gateway = row.is_gateway});
+}
+
+/// `upstream_names` maps a site's index to the name of its upstream site.
+void assign_upstream_sites(const std::map<uint32_t, std::string>& upstream_names, Roster& roster) {
+  for (const auto& [site, name] : upstream_names) {
+    const auto upstream = std::ranges::find(roster.site_names, name);
+    if (upstream == roster.site_names.end()) continue;
+    roster.upstream_sites.resize(roster.site_names.size());
+    roster.upstream_sites[site] = static_cast<uint32_t>(upstream - roster.site_names.begin());
+    if (const std::optional<std::string> error = roster.describe_upstream_cycle(site)) throw UsageError(*error);
+  }
 }
 
 }  // namespace
@@ -152,6 +199,20 @@ RangeSet Roster::list_keyed_members() const {
   return keyed_members;
 }
 
+std::span<const MemberIndex> Roster::get_gateways(uint32_t site) const {
+  return std::ranges::equal_range(gateways, site, {}, [&](MemberIndex gateway) { return members[gateway].site; });
+}
+
+std::optional<std::string> Roster::describe_upstream_cycle(uint32_t site) const {
+  std::string path = fmt::format("{:?}", site_names[site]);
+  std::optional<uint32_t> next = find_upstream_site(site);
+  for (size_t step = 0; next && step < site_names.size(); ++step, next = find_upstream_site(*next)) {
+    path += fmt::format(" <- {:?}", site_names[*next]);
+    if (*next == site) return "upstream forms a cycle: " + path;
+  }
+  return std::nullopt;
+}
+
 std::vector<RosterRow> Roster::list_rows() const {
   std::vector<RosterRow> rows;
   rows.reserve(members.size());
@@ -161,7 +222,9 @@ std::vector<RosterRow> Roster::list_rows() const {
                     .site = site_names[member.site],
                     .rack = rack_names[member.rack],
                     .role = member.role,
-                    .public_key = find_public_key(static_cast<MemberIndex>(rows.size()))});
+                    .public_key = find_public_key(static_cast<MemberIndex>(rows.size())),
+                    .is_gateway = member.is_gateway});
+    if (const auto upstream = find_upstream_site(member.site)) rows.back().upstream_site = site_names[*upstream];
   }
   for (const auto& [member, error] : address_errors) rows[member].address_error = error;
   return rows;
@@ -185,10 +248,16 @@ Roster build_roster(std::vector<RosterRow> rows) {
   if (std::ranges::any_of(rows, [](const RosterRow& row) { return row.public_key.has_value(); }))
     build_unique_index(rows, &RosterRow::public_key, "public_key");
   roster.members.reserve(rows.size());
-  for (RosterRow& row : rows) append_member(roster, std::move(row));
+  std::map<uint32_t, std::string> upstream_names;
+  for (RosterRow& row : rows) {
+    const std::optional<std::string> upstream_name = std::move(row.upstream_site);
+    append_member(roster, std::move(row));
+    if (upstream_name) upstream_names.try_emplace(roster.members.back().site, *upstream_name);
+  }
   if (roster.site_names.size() > kMaxSiteCount) {
     throw UsageError(fmt::format("the roster has {} sites; the limit is {}", roster.site_names.size(), kMaxSiteCount));
   }
+  assign_upstream_sites(upstream_names, roster);
   return roster;
 }
 

@@ -3,6 +3,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,7 @@ struct Member {
   uint32_t rack = 0;  ///< Index into Roster::rack_names; unique across sites.
   uint32_t host = 0;  ///< Equal for members with the same site, rack and IP address.
   MemberRole role = MemberRole::kOrdinary;
+  bool is_gateway = false;
 
   bool has_address() const { return address.port != 0; }
 };
@@ -50,6 +52,8 @@ struct RosterRow {
   size_t position = 0;        ///< Orders the hosts of a rack, ahead of their addresses. See continue_roster().
   MemberRole role = MemberRole::kOrdinary;
   std::optional<MemberKey> public_key;
+  bool is_gateway = false;
+  std::optional<std::string> upstream_site;  ///< Equal in all rows of a site. Has no effect unless a row is in it.
 };
 
 /// The receivers of a transfer, sorted by site, rack, position and address, so that row order has no effect and each
@@ -61,18 +65,29 @@ struct Roster {
   std::vector<MemberIndex> members_by_name;  ///< Sorted by name, for find_member.
   /// Why members have no address. Not encoded, so only the node that read the file knows it.
   std::map<MemberIndex, std::string> address_errors;
-  std::vector<std::optional<MemberKey>> public_keys;  ///< By member. May end with the last one that has a key.
+  std::vector<std::optional<MemberKey>> public_keys;    ///< By member. May end with the last one that has a key.
+  std::vector<MemberIndex> gateways;                    ///< Sorted.
+  std::vector<std::optional<uint32_t>> upstream_sites;  ///< By site. Empty if no site has one.
 
   std::optional<MemberIndex> find_member(std::string_view name) const;
   std::optional<MemberKey> find_public_key(MemberIndex member) const {
     return member < public_keys.size() ? public_keys[member] : std::nullopt;
   }
   RangeSet list_keyed_members() const;
+  /// The only members that may talk across the site's boundary. Empty if all may.
+  std::span<const MemberIndex> get_gateways(uint32_t site) const;
+  /// The site that supplies `site`, if --sites names one.
+  std::optional<uint32_t> find_upstream_site(uint32_t site) const {
+    return upstream_sites.empty() ? std::nullopt : upstream_sites[site];
+  }
+  /// Returns an error message if the upstream sites of `site` lead back to it.
+  std::optional<std::string> describe_upstream_cycle(uint32_t site) const;
   /// The inverse of build_roster(), by member index.
   std::vector<RosterRow> list_rows() const;
 };
 
-/// Throws UsageError for an empty roster, a duplicate name, address or public key, or an exceeded limit.
+/// Throws UsageError for an empty roster, a duplicate name, address or public key, a cycle of upstream sites,
+/// or an exceeded limit.
 Roster build_roster(std::vector<RosterRow> rows);
 
 /// Returns the site of the member whose IP address shares the longest prefix with `sender_address`.

@@ -8,9 +8,9 @@
 #include "net/route.h"
 #include "runtime/input_file.h"
 #include "runtime/node/network_options.h"
+#include "runtime/roster_files.h"
 #include "topology/member_selector.h"
 #include "topology/roster_change.h"
-#include "topology/roster_csv.h"
 #include "treecast/state_directory.h"
 
 namespace treecast {
@@ -109,11 +109,6 @@ SenderPolicy build_policy(const SenderOptions& options, size_t member_count) {
           .awaits_silent_members = options.min_rate == 0};
 }
 
-Roster read_roster_file(const SenderOptions& options) {
-  return parse_input_file("--roster", options.roster_file,
-                          [](std::string_view text) { return parse_roster_csv(text); });
-}
-
 /// Throws UsageError if some member cannot send to `sender_address`.
 void check_sender_address(const Address& sender_address, const Roster& roster) {
   for (const Member& member : roster.members) {
@@ -185,7 +180,7 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
   std::vector<ScopedKey> earlier_keys;
   for (const SenderKey& key : std::span(keys).subspan(1))
     earlier_keys.push_back({derive_receiver_key(key).public_key, key.scope});
-  Roster roster = read_roster_file(options);
+  auto [roster, ingress_rates] = read_roster_files(options.roster_file, options.sites_file);
   const std::optional<Route> route = find_roster_route(roster);
   if (!route) throw Error("this host has no route to any address in the roster");
   const Address listen_address =
@@ -212,8 +207,9 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
 
 SendConfiguration reload_send_roster(const SenderOptions& options, SendConfiguration configuration) {
   require_regular_file("--roster", options.roster_file);
-  apply_roster(options, continue_roster(configuration.whole_topology->roster, read_roster_file(options)),
-               configuration);
+  if (!options.sites_file.empty()) require_regular_file("--sites", options.sites_file);
+  const SitesFile file = read_roster_files(options.roster_file, options.sites_file);
+  apply_roster(options, continue_roster(configuration.whole_topology->roster, file.roster), configuration);
   return configuration;
 }
 
