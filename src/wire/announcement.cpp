@@ -77,6 +77,18 @@ void check_stream_base(std::string_view base) {
   check_label("--base label", base.substr(separator + 1));
 }
 
+Rate Announcement::get_ingress_rate(uint32_t site) const {
+  return site < ingress_rates.size() && ingress_rates[site] > 0 ? Rate{ingress_rates[site]} : max_site_rate;
+}
+
+Rate Announcement::find_min_ingress_rate(size_t site_count) const {
+  Rate rate = kUnlimitedRate;
+  for (uint32_t site = 0; site < site_count; ++site) {
+    if (site != plan.sender_site || is_sender_remote) rate = std::min(rate, get_ingress_rate(site));
+  }
+  return rate;
+}
+
 bool Announcement::is_valid() const {
   const bool has_valid_labels =
       is_valid_label(transfer.name) &&
@@ -85,7 +97,8 @@ bool Announcement::is_valid() const {
          roster.size <= kMaxEncodedRosterSize && transfer.log_begin < kMaxOffset && generation < kMaxOffset &&
          max_packet_size >= kMinPacketSize && max_packet_size <= kMaxPacketSize && run_size >= 1 &&
          run_size <= kMaxRunSize && is_valid_cap(max_rate) && is_valid_cap(max_site_rate) &&
-         is_valid_cap(catch_up_rate) && min_rate <= kUnlimitedRate;
+         is_valid_cap(catch_up_rate) && min_rate <= kUnlimitedRate && ingress_rates.size() <= kMaxSiteCount &&
+         std::ranges::all_of(ingress_rates, [](uint64_t rate) { return Rate{rate} <= kUnlimitedRate; });
 }
 
 std::string_view to_string(EjectionReason reason) {

@@ -158,7 +158,7 @@ struct Announcement {
   uint32_t max_packet_size = kStandardPacketSize;  ///< IP packet size. Each path uses the largest that it carries.
   uint32_t run_size = 0;                           ///< Consecutive log bytes per stripe; see compute_run_size().
   Rate max_rate = kUnlimitedRate;
-  Rate max_site_rate = kUnlimitedRate;  ///< Cap on the data that enters a site from another.
+  Rate max_site_rate = kUnlimitedRate;  ///< The default of ingress_rates.
   Rate catch_up_rate = kUnlimitedRate;  ///< Cap for each receiver after the verdict.
   Rate min_rate;                        ///< The rate floor; zero for none.
   uint32_t rate_window_ms = 10'000;
@@ -183,6 +183,9 @@ struct Announcement {
   Offset release_offset = 0;     ///< Of a stream, when this run announced its roster.
   EarlierStream earlier_stream;  ///< For members that have missed its take-overs.
   uint64_t final_run_id = 0;     ///< Of a concluded stream's trailer. See StreamState::released_run_id.
+  /// By site, in bits per second. Zero selects max_site_rate. Empty if no site has a rate of its own.
+  std::vector<uint64_t> ingress_rates;
+  bool is_sender_remote = false;  ///< --only omits the sender's site, so plan.sender_site is another one.
 
   /// Returns a copy with the roster and the plan of `topology`.
   Announcement with_topology(const Topology& topology) const;
@@ -204,6 +207,10 @@ struct Announcement {
   }
   /// Notices up to this sequence number are those of a sender that was taken over, and void.
   uint64_t get_notice_floor() const { return take_overs.empty() ? 0 : take_overs.back().generation; }
+  /// The cap on the data that enters `site` from another.
+  Rate get_ingress_rate(uint32_t site) const;
+  /// The lowest cap of a site other than the sender's. `site_count` is that of the roster.
+  Rate find_min_ingress_rate(size_t site_count) const;
   Duration get_rate_window() const { return std::chrono::milliseconds(rate_window_ms); }
 
   bool decode_version1(ByteView bytes);
@@ -211,7 +218,8 @@ struct Announcement {
     visit(transfer, generation, phase, sender_address, group, dscp, max_packet_size, run_size, max_rate, max_site_rate,
           catch_up_rate, min_rate, rate_window_ms, binding, roster, plan, take_overs, is_fenced, retired_keys, log_key,
           scope, is_label_reused, suppliers, allows_revoked, requires_label_vote, notice_floor, verification_generation,
-          dropped_key_end, has_failed, release_offset, earlier_stream, Fixed{final_run_id});
+          dropped_key_end, has_failed, release_offset, earlier_stream, Fixed{final_run_id}, ingress_rates,
+          is_sender_remote);
   }
 };
 

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "wire/announcement.h"
+#include "wire/budget_messages.h"
 #include "wire/capabilities.h"
 #include "wire/connection_signal.h"
 #include "wire/data_packet.h"
@@ -220,7 +221,8 @@ using MessageBody =
                  ExtentQuery, ExtentReply, ObjectCookie, DoctorPeerRequest, DoctorPeerReply, KeptLogsRequest, KeptLogs,
                  StateOffer, VoteRequest, VoteReply, RetirementQuery, RetirementReply, BlockQuery, BlockReply,
                  MajorityQuery, MajorityReply, ClockQuery, ClockReply, ConnectionSignal, HoldingsQuery, Holdings,
-                 LeaderQuery, LeaderReply, ScopeQuery, ScopeReply, GroupKeyRequest, GroupKeyGrant>;
+                 LeaderQuery, LeaderReply, ScopeQuery, ScopeReply, GroupKeyRequest, GroupKeyGrant, BudgetRequest,
+                 BudgetReply>;
 
 struct Message {
   MessageBody body;
