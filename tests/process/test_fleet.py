@@ -7,14 +7,17 @@ import subprocess
 import sys
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tools.fleet.copies import hash_copies
 from tools.fleet.datasets import combine_digests
+from tools.fleet.faults import Fault, FaultKind, pause_host
 from tools.fleet.progress import ProgressRecorder
 from tools.fleet.schedule import read_schedule
 from tools.fleet.settings import load_settings
+from tools.fleet.stream_digest import StreamDigest
 from tools.fleet.values import FleetError
 from tools.testbed.datasets import invert_bytes, list_files_by_size
 from tools.testbed.hashing import hash_files
@@ -57,6 +60,13 @@ class Fleet:
         suffix = ", with missed goals" if summary.get("missed_goals") else ""
         assert text.splitlines()[-1] == ("FAIL" if expected_code else "PASS") + suffix
         return summary
+
+    def tabulate_runs(self, *arguments):
+        """Returns the cells of each row of the tables, and writes plot.svg."""
+        command = [sys.executable, "-m", "tools.fleet", "tabulate", self.directory / "output", *arguments]
+        command += ["--plot", self.directory / "plot.svg"]
+        output = subprocess.check_output(command, cwd=REPOSITORY_ROOT, text=True)
+        return [[cell.strip() for cell in line.split("|")[1:-1]] for line in output.splitlines() if "|" in line]
 
     def get_settings(self, index):
         return load_settings(self.directory / f"work{index}")
@@ -166,6 +176,7 @@ def test_relay_push_passes_after_a_crash_and_fails_with_damaged_copies(fleet):
 def test_stream_with_a_lost_host(fleet):
     fleet.run_command(ALL_HOSTS, "start --fanout -- --stream-spool 256MB")
     fleet.run_command(ALL_HOSTS, "read-stream feed")
+    fleet.run_command(ALL_HOSTS, "sample feed")
     stream = fleet.start_command(0, *"stream feed 16mbit 5 --timeout 120 -- --eject-after 6s".split())
     fleet.wait_for_data(1)
     fleet.run_command([1], "stop --kill")
@@ -175,6 +186,8 @@ def test_stream_with_a_lost_host(fleet):
     summary = fleet.summarize_run("feed", f"--ejected {fleet.hosts[1]}")
     assert summary["members"] == {"roster": 18, "delivered": 16, "verified": 16}
     assert summary["healthy"]["reader_p50_latency_s"]["p50"] > 0
+    ejected_rows = [row for row in fleet.tabulate_runs("feed") if "unreachable" in row]
+    assert [row[:3] for row in ejected_rows] == [["feed", fleet.hosts[1], "2; 0; 0"]]
 
     options = f"--ejected {fleet.hosts[1]} --max-site-ingress"
     assert fleet.summarize_run("feed", f"{options} 0.5")["missed_goals"]["site_ingress.west"] > 0.5
@@ -187,6 +200,50 @@ def test_stream_with_a_lost_host(fleet):
     sender_path.write_text(json.dumps(sender_record))
     summary = fleet.summarize_run("feed", f"--ejected {fleet.hosts[1]}", expected_code=1)
     assert summary["violations"] == {"healthy_but_ejected": fleet.list_receivers(2)}
+
+
+def test_stream_with_one_reader_on_each_host(fleet):
+    fleet.run_command(ALL_HOSTS, "start --readers 1 --retention 1MB -- --stream-spool 4MB")
+    fleet.run_command(ALL_HOSTS, "read-stream feed")
+    fleet.run_command(ALL_HOSTS, "sample feed")
+    assert "no sender" in fleet.run_command([0], "list-roots feed", expected_code=1)
+    options = "--relay --timeout 120 -- --buffer 2MB --min-rate 0"
+    stream = fleet.start_command(0, *f"stream feed 16mbit 5 {options}".split())
+    fleet.wait_for_data(1)
+    roots = [line.split() for line in fleet.run_command([0], "list-roots feed").splitlines()]
+    assert all(receiver in fleet.list_receivers(fleet.hosts.index(host)) for host, receiver, _, _ in roots)
+    assert sum(int(member_count) for _, _, stripe, member_count in roots if stripe == "0") == 18
+    finish_command(stream)
+    assert fleet.run_command(ALL_HOSTS, "check feed") == ""
+    summary = fleet.summarize_run("feed")
+    assert summary["members"] == {"roster": 18, "delivered": 18, "verified": 9}
+    assert (summary["stored_without_reader_count"], summary["delivered_but_unverified"]) == (9, [])
+
+    check_path = fleet.get_settings(1).get_output_path("feed", "check.json")
+    record = json.loads(check_path.read_text())
+    unread_name, read_name = fleet.list_receivers(1)
+    record["receivers"][unread_name]["transfer"]["durable_offset"] -= 1
+    del record["receivers"][read_name]["digest"]
+    check_path.write_text(json.dumps(record))
+    expected_violations = {"delivered_without_copy": [unread_name, read_name]}
+    assert fleet.summarize_run("feed", expected_code=1)["violations"] == expected_violations
+    record["receivers"][read_name]["reader"]["prefix"]["digest"] = "0"
+    check_path.write_text(json.dumps(record))
+    assert fleet.summarize_run("feed", expected_code=1)["violations"]["wrong_prefix"] == [read_name]
+
+
+def test_stream_digest_depends_on_every_byte_and_not_on_the_pieces():
+    def compute_digest(*pieces):
+        digest = StreamDigest()
+        for piece in pieces:
+            digest.add_record(piece, len(piece))
+        return digest.format_digest()
+
+    content = random.Random(1).randbytes(200_000)
+    assert compute_digest() == "99aa06d3014798d86001c324468d497f"
+    assert compute_digest(content[:70_000], content[70_000:]) == compute_digest(content)
+    variants = [content, content[:-1], content + b"\0", content[:100_000] + b"\0" + content[100_001:]]
+    assert len(set(map(compute_digest, variants))) == len(variants)
 
 
 def test_push_that_times_out_keeps_its_report_and_fails(fleet):
@@ -247,17 +304,14 @@ def test_series_runs_every_slot_and_tabulate_compares_them(fleet):
     fleet.run_command(ALL_HOSTS, f"series {schedule_path} --at {time.time() + 3}")
     assert fleet.summarize_run("first")["members"]["verified"] == 18
 
-    command = [sys.executable, "-m", "tools.fleet", "tabulate", fleet.directory / "output", "first", "limit"]
-    command += ["--limit", "limit", "--plot", fleet.directory / "plot.svg"]
-    output = subprocess.check_output(command, cwd=REPOSITORY_ROOT, text=True)
-    table = [[cell.strip() for cell in line.split("|")[1:-1]] for line in output.splitlines() if "|" in line]
+    table = fleet.tabulate_runs("first", "limit", "--limit", "limit")
     rows = {cells[0]: cells[1:] for cells in table}
     assert rows["Copies right; wrong"] == ["18; 0", ""]
     assert rows["Complete"][1] == "14.0 / 18.0 / 18.0 / 18.0"
     assert "unfinished" not in rows["Complete"][0]
     verdict_s = float(rows["Time to the verdict"][0])
     assert float(rows["Over the limit of 18.0 s"][0]) == pytest.approx(verdict_s / 18, abs=0.01)
-    assert f"| limit | {fleet.hosts[8]} | 18.0 |" in output
+    assert ["limit", fleet.hosts[8], "18.0"] in [cells[:3] for cells in table]
     assert "first" in (fleet.directory / "plot.svg").read_text()
 
 
@@ -269,12 +323,25 @@ def test_series_runs_every_slot_and_tabulate_compares_them(fleet):
         ('"first"', '"limit"', "slot 2: the name limit is not unique"),
         ("run_s = 15", "", "slot 2: run_s is missing"),
         ('"push"', '"next-version"', "slot 2: a next-version slot must follow a push"),
+        ('"push"', '"stream"\nrate = "1mbit"', "slot 2: the stream takes 16 s, which run_s 15 does not exceed"),
+        ("relay = true", 'faults = [{kind = "pause", target = "west"}]', "slot 2: invalid faults .*after_s is missing"),
     ],
 )
 def test_invalid_schedule_names_the_slot_and_the_key(tmp_path, old_text, new_text, message):
     (tmp_path / "schedule.toml").write_text(SCHEDULE.replace(old_text, new_text))
     with pytest.raises(FleetError, match=message):
         read_schedule(tmp_path / "schedule.toml")
+
+
+def test_pause_stops_the_receivers_for_its_duration(fleet):
+    fleet.run_command([1], "start")
+    directory = fleet.get_data_directory(1)
+    fault = Fault(FaultKind.PAUSE, "east/r1", after_s=0, duration_s=3)
+    with ThreadPoolExecutor(1) as pool:
+        pause = pool.submit(pause_host, fleet.get_settings(1), fault, time.time())
+        wait_until(lambda: not query_status(directory, timeout_s=0.5), "the receiver is paused", timeout_s=10)
+        pause.result()
+    assert query_status(directory, timeout_s=30)
 
 
 def test_copies_that_diverge_have_their_own_digests(tmp_path):

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tools.fleet import capacity, check, datasets, lifecycle, links, phase_table, sampler, sender, series, settings
-from tools.fleet import streams, summary
+from tools.fleet import roots, streams, summary
 from tools.fleet.values import FleetError, parse_count, parse_name, parse_rate, parse_seconds, parse_size
 
 Parsers = dict[str, argparse.ArgumentParser]
@@ -26,6 +26,7 @@ _HANDLERS: dict[str, Callable[..., int | None]] = {
     "time-read": datasets.measure_read_time,
     "push": sender.push_source,
     "stream": sender.send_stream,
+    "list-roots": roots.print_root_hosts,
     "read-stream": streams.start_readers,
     "sample": sampler.start_sampler,
     "record-trees": sampler.start_sampler,
@@ -63,6 +64,8 @@ def _add_host_options(parsers: Parsers) -> None:
     add_option("--lossy-links", type=int, default=5)
     add_option("--lossy-link-percent", type=float, default=3)
     add_option("--seed", type=int, default=1)
+    add_option("--readers", type=parse_count, help="the number of receivers that read-stream reads; default: all")
+    add_option("--retention", default="1GB", help="--stream-retention of the other receivers; default: 1GB")
 
     parsers["stop"].add_argument("--kill", action="store_true", help="send SIGKILL, as in a crash")
 
@@ -88,7 +91,7 @@ def _add_workload_options(parsers: Parsers) -> None:
     parsers["change"].add_argument("--percent", type=float, default=2)
     parsers["change"].add_argument("--seed", required=True)
     parsers["time-read"].add_argument("dataset", type=parse_name, help="the name of the run that first pushed it")
-    for name in ("push", "sample", "check"):
+    for name in ("push", "sample", "check", "list-roots"):
         parsers[name].add_argument("--dataset", type=parse_name, help="the earlier run whose next version this is")
 
     parsers["stream"].add_argument("rate", type=parse_rate)
@@ -128,6 +131,7 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
     parsers = {name: subparsers.add_parser(name, help=handler.__doc__) for name, handler in _HANDLERS.items()}
     for name in ("measure", "push", "stream", "read-stream", "sample", "record-trees", "check", "summarize"):
         parsers[name].add_argument("run", type=parse_name, help="the run's name")
+    parsers["list-roots"].add_argument("run", type=parse_name, help="the name of the running push or stream")
     for name in ("impair", "measure", "push", "stream", "series"):
         is_required = name in ("measure", "series")
         parsers[name].add_argument("--at", type=parse_seconds, default=0, required=is_required, help="Unix time")

@@ -12,7 +12,7 @@ from tools.fleet.links import STATISTICS_FILE
 from tools.fleet.processes import Daemon, list_daemons, stop_daemons
 from tools.fleet.sampler import SAMPLER_DAEMON, get_parents_path
 from tools.fleet.settings import Settings
-from tools.fleet.streams import READERS_DAEMON, get_reader_path
+from tools.fleet.streams import READERS_DAEMON, get_reader_path, list_read_receivers
 from tools.fleet.values import FleetError, Record, read_record, write_record
 from tools.testbed.polling import wait_until
 
@@ -75,15 +75,18 @@ def check_host(settings: Settings, arguments: argparse.Namespace) -> None:
     receivers = {name: _inspect_receiver(settings, arguments.run, arguments.dataset, name) for name in names}
     record = {"roster_digest": settings.hash_roster(), "receivers": receivers, "fanout": _inspect_fanout(settings)}
     copy_holders = {}
+    read_names = list_read_receivers(settings)
     for name, receiver in receivers.items():
         copy_directory = settings.receivers_directory / name / "datasets" / arguments.dataset / "current"
         if receiver["reader"].get("exit_code") == 0:
             receiver["digest"] = receiver["reader"].pop("digest")
         elif copy_directory.exists():
             copy_holders[copy_directory] = receiver
+        elif name not in read_names and receiver["transfer"].get("kind") == "stream":
+            receiver["is_unread"] = True
     for copy_directory, digest in hash_copies(list(copy_holders), deadline).items():
         field = "error" if isinstance(digest, OSError) else "digest"
         copy_holders[copy_directory][field] = str(digest)[-_MAX_LINE_LENGTH:]
     write_record(settings.get_output_path(arguments.run, "check.json"), record | _collect_warnings(settings))
-    if missing_count := sum("digest" not in receiver for receiver in receivers.values()):
+    if missing_count := sum(not receiver.keys() & {"digest", "is_unread"} for receiver in receivers.values()):
         raise FleetError(f"no digest: {missing_count}/{len(names)}")

@@ -25,7 +25,7 @@ def _merge_counters(records: Iterable[Record]) -> dict[str, int]:
 
 
 def describe_outcome(run: Run) -> Record:
-    report, verified = run.report, run.find_verified_members()
+    report, verified, unread = run.report, run.find_verified_members(), run.find_unread_members()
     ejections = defaultdict(list)
     for entry in report["ejected"]:
         ejections[entry["reason"]].append(entry["name"])
@@ -36,7 +36,8 @@ def describe_outcome(run: Run) -> Record:
         "members": {"roster": len(run.member_hosts), "delivered": len(report["delivered"]), "verified": len(verified)},
         "ejected_count": len(report["ejected"]),
         "ejected": dict(ejections),
-        "delivered_but_unverified": sorted(set(report["delivered"]) - verified),
+        "stored_without_reader_count": len(unread) or None,
+        "delivered_but_unverified": sorted(set(report["delivered"]) - verified - unread),
         "missing_hosts": [host.name for host in run.hosts if host.name not in run.checks],
         "not_running": [name for name, receiver in run.receivers.items() if not receiver["usage"]],
         "check_errors": [f"{name}: {entry['error']}" for name, entry in run.receivers.items() if "error" in entry],

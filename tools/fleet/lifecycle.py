@@ -9,6 +9,7 @@ from tools.fleet.datasets import SOURCE_DIGESTS_FILE, SOURCE_DIRECTORY
 from tools.fleet.links import LINKS_FILE, STATISTICS_FILE, update_link_plan
 from tools.fleet.processes import Daemon, list_daemons, stop_daemons
 from tools.fleet.settings import FANOUT_PORT_OFFSET, FIRST_RECEIVER_PORT_OFFSET, Settings
+from tools.fleet.streams import list_read_receivers, save_reader_count
 from tools.fleet.values import FleetError
 from tools.testbed.nodes import query_status
 from tools.testbed.polling import wait_until
@@ -45,11 +46,14 @@ def start_host(settings: Settings, arguments: argparse.Namespace) -> None:
     if arguments.fanout:
         _start_fanout(settings, arguments, deadline)
         command += ["--fanout", settings.format_local_address(FANOUT_PORT_OFFSET)]
+    save_reader_count(settings, arguments.readers)
+    read_names = list_read_receivers(settings)
     directories = [settings.receivers_directory / name for name in settings.local_host.list_receivers()]
     for port_offset, directory in enumerate(directories, FIRST_RECEIVER_PORT_OFFSET):
         directory.mkdir(parents=True, exist_ok=True)
         identity = ["--name", directory.name, "--listen", settings.format_local_address(port_offset)]
-        Daemon(settings, directory.name).start([*command, *identity, "--data-dir", directory])
+        retention = [] if directory.name in read_names else ["--stream-retention", arguments.retention]
+        Daemon(settings, directory.name).start([*command, *identity, *retention, "--data-dir", directory])
     for directory in directories:
         _wait_until_ready(Daemon(settings, directory.name), functools.partial(query_status, directory), deadline)
 

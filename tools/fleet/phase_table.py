@@ -3,7 +3,8 @@
 import argparse
 import math
 import statistics
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 
 from tools.fleet import figures
 from tools.fleet.timeline import TIME_CLASSES, HostTimeline, Timeline, load_timeline
@@ -27,6 +28,9 @@ _TRAFFIC_LABELS = {
 }
 _DELAY_CAUSES = {"busy_s": "slower CPU", "iowait_s": "slower disk", "steal_s": "stolen CPU", "idle_s": "waited"}
 _MORE_WORK_RATIO = 1.25
+_EJECTION_WINDOW_S = 30
+_USAGE_HEADER = ["% receivers / daemon / other / disk / stolen / idle", "MB received / sent / written / read"]
+_USAGE_HEADER += ["Disk busy, s"]
 
 
 def _format_number(value: float, digits: int = 1) -> str:
@@ -39,8 +43,8 @@ def _format_percentiles(values: Iterable[float], digits: int = 1) -> str:
     return " / ".join(_format_number(select_percentile(ordered, fraction), digits) for fraction in fractions)
 
 
-def _compute_shares(host: HostTimeline, end_s: float) -> dict[str, float]:
-    usage = host.compute_usage(end_s)
+def _compute_shares(host: HostTimeline, end_s: float, begin_s: float = 0) -> dict[str, float]:
+    usage = host.compute_usage(end_s, begin_s)
     usage["other_s"] = max(0, usage["busy_s"] - usage["receivers_s"] - usage["fanout_s"])
     total_s = sum(usage[name] for name in TIME_CLASSES)
     return {name: usage[name] / total_s if total_s else 0 for name in _SHARE_LABELS}
@@ -49,12 +53,23 @@ def _compute_shares(host: HostTimeline, end_s: float) -> dict[str, float]:
 def _describe_result(run: Run) -> dict[str, str]:
     report = run.report
     counts = [len(report["delivered"]), len(run.sender["ever_ejected"]), len(report["unconfirmed"])]
-    verified_count = len(run.find_verified_members())
+    verified_count, prefixes = len(run.find_verified_members()), list(run.compare_prefixes().values())
     return {
         "Result": report["result"],
         "Members delivered; ejected; unconfirmed": "; ".join(map(str, counts)),
         "Copies right; wrong": f"{verified_count}; {len(run.find_hashed_members()) - verified_count}",
+        "Partly read streams right; wrong": f"{prefixes.count(True)}; {prefixes.count(False)}" if prefixes else "",
+        "Members that stored the stream without a reader": str(len(run.find_unread_members()) or ""),
     }
+
+
+def _describe_longest_stall(run: Run) -> str:
+    names = sorted(run.member_hosts.keys() - set(run.sender["ever_ejected"]))
+    if not names or not run.get_longest_stall(name := max(names, key=run.get_longest_stall)):
+        return ""
+    is_confirmation = run.get_longest_stall(name) == run.sender["longest_stalls_s"].get(name)
+    source = f"until {run.sender['stall_ends_s'][name]:.0f}" if is_confirmation else "its reader"
+    return f"{run.get_longest_stall(name):.1f} ({name}, {source})"
 
 
 def _describe_sender(run: Run) -> dict[str, str]:
@@ -65,6 +80,7 @@ def _describe_sender(run: Run) -> dict[str, str]:
         "The sender has sent everything": _format_number(sent_times_s[0]) if sent_times_s else "",
         "Confirmed at the sender (members)": _format_percentiles(confirmations_s),
         "Longest stall (members)": _format_percentiles(map(run.get_longest_stall, run.member_hosts)),
+        "Longest stall of a member that was never ejected": _describe_longest_stall(run),
         "Most packets/s at the sender": _format_number(figures.compute_feedback_rates(run)["peak"] or 0, 0),
         "Each reader's median latency": _format_percentiles((latency["p50"] for latency in latencies), 2),
         "Each reader's p99 latency": _format_percentiles((latency["p99"] for latency in latencies), 2),
@@ -114,17 +130,47 @@ def _find_delay_cause(timeline: Timeline, host: HostTimeline) -> str:
     return "more work" if has_more_work else _DELAY_CAUSES[time_class]
 
 
-def _describe_last_host(timeline: Timeline, host: HostTimeline) -> list[str]:
-    shares, usage = _compute_shares(host, host.end_s), host.compute_usage(host.end_s)
+def _describe_usage(host: HostTimeline, end_s: float, begin_s: float = 0) -> list[str]:
+    """Returns the cells of _USAGE_HEADER."""
+    shares, usage = _compute_shares(host, end_s, begin_s), host.compute_usage(end_s, begin_s)
     return [
-        timeline.name,
-        host.name,
-        _format_number(host.phases_s["complete"]),
-        _find_delay_cause(timeline, host),
         " / ".join(f"{100 * share:.0f}" for share in shares.values()),
         " / ".join(f"{usage[name]:.0f}" if name in usage else "-" for name in _TRAFFIC_LABELS),
         f"{usage['disk_busy_s']:.1f}" if "disk_busy_s" in usage else "",
     ]
+
+
+def _describe_last_host(timeline: Timeline, host: HostTimeline) -> list[str]:
+    completion, cause = _format_number(host.phases_s["complete"]), _find_delay_cause(timeline, host)
+    return [timeline.name, host.name, completion, cause, *_describe_usage(host, host.end_s)]
+
+
+def _describe_ejected_hosts(timeline: Timeline, run: Run) -> Iterator[list[str]]:
+    """Yields a row for each host with an ejection, with its accounts for the time before the first."""
+    ejections = defaultdict(list)
+    for ejection in run.sender["ejections"]:
+        ejections[run.member_hosts[ejection["member"]].name].append(ejection)
+    notified = {entry["name"] for entry in run.report["ejected"] if entry["notice_acknowledged"]}
+    hosts = {host.name: host for host in timeline.hosts}
+    for host_name, entries in ejections.items():
+        names, end_s = {entry["member"] for entry in entries}, entries[0]["elapsed_s"]
+        counts = [len(names), len(names & notified), len(names.intersection(run.report["delivered"]))]
+        row = [timeline.name, host_name, "; ".join(map(str, counts))]
+        row += [", ".join(sorted({entry["reason"] for entry in entries})), _format_number(end_s)]
+        if not (host := hosts.get(host_name)):
+            yield [*row, "no samples", *[""] * len(_USAGE_HEADER)]
+            continue
+        begin_s = max(0, end_s - _EJECTION_WINDOW_S)
+        rates = [host.compute_usage(end_s, since_s)["durable_mb"] * 8 / (end_s - since_s) for since_s in (0, begin_s)]
+        yield [*row, "; ".join(f"{rate:.0f}" for rate in rates), *_describe_usage(host, end_s, begin_s)]
+
+
+def _print_ejected_hosts(timelines: list[Timeline]) -> None:
+    rows = [row for timeline in timelines if timeline.run for row in _describe_ejected_hosts(timeline, timeline.run)]
+    if rows:
+        print(f"\nThe accounts below cover the {_EJECTION_WINDOW_S} s before the host's first ejection.")
+        header = ["Run", "Host", "Members ejected; still so, and notified; delivered", "Reason", "First ejection"]
+        _print_table([*header, "Slowest member's Mbit/s from the start; in that period", *_USAGE_HEADER], rows)
 
 
 def _print_table(header: list[str], rows: list[list[str]]) -> None:
@@ -144,10 +190,10 @@ def print_phase_tables(arguments: argparse.Namespace) -> None:
     rows = [[label, *(column.get(label, "") for column in columns)] for label in labels]
     print("Times are seconds from the start. Four values are the 50th, 90th and 99th percentile and the maximum.")
     _print_table(["", *arguments.runs], [row for row in rows if any(row[1:])])
-    header = ["Run", "Last hosts", "Complete", "Cause", "% receivers / daemon / other / disk / stolen / idle"]
-    header += ["MB received / sent / written / read", "Disk busy, s"]
+    header = ["Run", "Last hosts", "Complete", "Cause", *_USAGE_HEADER]
     last_hosts = [(timeline, host) for timeline in timelines for host in timeline.hosts[::-1][: arguments.last]]
     _print_table(header, [_describe_last_host(timeline, host) for timeline, host in last_hosts])
+    _print_ejected_hosts(timelines)
     if arguments.plot:
         from tools.fleet.progress_plot import plot_progress  # The other subcommands need only the standard library.
 

@@ -15,6 +15,7 @@ class ProgressRecorder:
     def __init__(self) -> None:
         self.series: list[Record] = []
         self.longest_stalls_s: dict[str, float] = {}
+        self.stall_ends_s: dict[str, float] = {}  # Of the longest stalls.
         self._last_changes: dict[str, tuple[int, float]] = {}
 
     def add_sample(self, status: Record) -> None:
@@ -29,6 +30,7 @@ class ProgressRecorder:
         previous_offset, change_time = self._last_changes.get(name, (-1, elapsed_s))
         if elapsed_s - change_time > self.longest_stalls_s.get(name, 0):
             self.longest_stalls_s[name] = round(elapsed_s - change_time, 2)
+            self.stall_ends_s[name] = round(elapsed_s, 1)
         if member["state"] in ("complete", "ejected"):
             self._last_changes.pop(name, None)
         elif offset != previous_offset:

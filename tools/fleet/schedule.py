@@ -5,11 +5,14 @@ import enum
 import re
 import shlex
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
+from tools.fleet.faults import Fault, FaultKind
 from tools.fleet.values import FleetError, Record, parse_count, parse_name, parse_rate, parse_seconds, parse_size
+
+Parsers = dict[str, Callable[[Any], object]]
 
 
 class SlotKind(enum.Enum):
@@ -37,9 +40,10 @@ class Slot:
     size: int = 0
     change_percent: float = 2
     rate: int = 0
-    stream_s: float = 0
+    stream_s: float = 0  # By default, the time of `size` at `rate`.
     command: str = ""
     time_pattern: re.Pattern[str] | None = None
+    faults: list[Fault] = dataclasses.field(default_factory=list)
 
     @property
     def duration_s(self) -> int:
@@ -58,7 +62,33 @@ def _parse_time_pattern(text: str) -> re.Pattern[str]:
     return pattern
 
 
-_PARSERS: dict[str, Callable[[Any], object]] = {
+def _parse_fields(table: Record, parsers: Parsers) -> Record:
+    fields: Record = {}
+    for key, value in table.items():
+        if key not in parsers:
+            raise ValueError(f"unknown key {key}")
+        try:
+            fields[key] = parsers[key](value)
+        except (ValueError, TypeError, AttributeError, re.error) as error:
+            raise ValueError(f"invalid {key} {value!r}: {error}") from error
+    return fields
+
+
+def _require_keys(fields: Record, keys: Iterable[str]) -> None:
+    for key in keys:
+        if key not in fields:
+            raise ValueError(f"{key} is missing")
+
+
+def _parse_fault(table: Record) -> Fault:
+    parsers: Parsers = {"kind": FaultKind, "target": str, "after_s": parse_seconds, "duration_s": parse_seconds}
+    if table.get("kind") == FaultKind.IMPAIR.value:
+        parsers["rate"] = parse_rate
+    _require_keys(table, parsers)
+    return Fault(**_parse_fields(table, parsers))
+
+
+_PARSERS: Parsers = {
     "name": parse_name,
     "kind": SlotKind,
     **dict.fromkeys(("run_s", "setup_s", "check_s"), parse_count),
@@ -70,25 +100,24 @@ _PARSERS: dict[str, Callable[[Any], object]] = {
     "rate": parse_rate,
     "command": str,
     "time_pattern": _parse_time_pattern,
+    "faults": lambda tables: list(map(_parse_fault, tables)),
 }
-_REQUIRED_KEYS = {SlotKind.PUSH: ["size"], SlotKind.STREAM: ["rate", "stream_s"], SlotKind.COMMAND: ["command"]}
+_REQUIRED_KEYS = {SlotKind.PUSH: ["size"], SlotKind.STREAM: ["rate"], SlotKind.COMMAND: ["command"]}
 
 
 def _parse_slot(table: Record, earlier_slots: list[Slot]) -> Slot:
-    fields: Record = {}
-    for key, value in table.items():
-        if key not in _PARSERS:
-            raise ValueError(f"unknown key {key}")
-        try:
-            fields[key] = _PARSERS[key](value)
-        except (ValueError, TypeError, AttributeError, re.error) as error:
-            raise ValueError(f"invalid {key} {value!r}: {error}") from error
-    for key in ["name", "kind", "run_s", *_REQUIRED_KEYS.get(fields.get("kind", SlotKind.NEXT_VERSION), [])]:
-        if key not in fields:
-            raise ValueError(f"{key} is missing")
+    fields = _parse_fields(table, _PARSERS)
+    _require_keys(fields, ["name", "kind", "run_s", *_REQUIRED_KEYS.get(fields.get("kind", SlotKind.NEXT_VERSION), [])])
+    if fields["kind"] == SlotKind.STREAM and "stream_s" not in fields:
+        _require_keys(fields, ["size"])
+        fields["stream_s"] = fields["size"] * 8 / fields["rate"]
     slot = Slot(**fields)
     if any(slot.name == earlier.name for earlier in earlier_slots):
         raise ValueError(f"the name {slot.name} is not unique")
+    if slot.kind == SlotKind.STREAM and slot.stream_s >= slot.run_s:
+        raise ValueError(f"the stream takes {slot.stream_s:.0f} s, which run_s {slot.run_s} does not exceed")
+    if any(fault.after_s + fault.duration_s > slot.run_s for fault in slot.faults):
+        raise ValueError(f"a fault ends after run_s {slot.run_s}")
     if slot.kind == SlotKind.NEXT_VERSION:
         if not earlier_slots or earlier_slots[-1].kind not in (SlotKind.PUSH, SlotKind.NEXT_VERSION):
             raise ValueError("a next-version slot must follow a push or another next-version slot")

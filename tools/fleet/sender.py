@@ -17,9 +17,10 @@ from tools.fleet.values import FleetError, Record, read_record, write_record
 from tools.testbed.nodes import query_status
 from tools.testbed.processes import Argument
 
-_STATE_DIRECTORY = "sender-state"
+STATE_DIRECTORY = "sender-state"
 _REPORT_FILE = "report.json"
 _EVENTS_FILE = "events.jsonl"
+_EJECTION_FIELDS = ("member", "elapsed_s", "reason")
 
 
 def _start_sender(settings: Settings, arguments: argparse.Namespace, *subcommand: Argument) -> subprocess.Popen[bytes]:
@@ -29,7 +30,7 @@ def _start_sender(settings: Settings, arguments: argparse.Namespace, *subcommand
     command: list[Argument] = ["setpriv", "--pdeathsig", "TERM", settings.binary, *subcommand]
     command += ["--roster", settings.roster_path, "--key", settings.key_directory / "sender.key"]
     command += ["--listen", settings.format_local_address(SENDER_PORT_OFFSET), "--site", settings.local_host.site]
-    command += ["--state-dir", settings.run_directory / _STATE_DIRECTORY, "--report", report_path]
+    command += ["--state-dir", settings.run_directory / STATE_DIRECTORY, "--report", report_path]
     command += ["--events", settings.get_output_path(arguments.run, _EVENTS_FILE), *arguments.pass_through]
     if not arguments.relay:
         if not Daemon(settings, "fanout").find_pid():
@@ -58,7 +59,7 @@ def _monitor_sender(settings: Settings, arguments: argparse.Namespace, process: 
     deadline = time.monotonic() + arguments.timeout
     try:
         while time.monotonic() < deadline and not _wait_for_exit(process, arguments.interval):
-            for directory in (settings.run_directory / _STATE_DIRECTORY).glob(f"*/{arguments.dataset}"):
+            for directory in (settings.run_directory / STATE_DIRECTORY).glob(f"*/{arguments.dataset}"):
                 if status := query_status(directory):
                     recorder.add_sample(status)
     finally:
@@ -75,18 +76,20 @@ def _monitor_sender(settings: Settings, arguments: argparse.Namespace, process: 
         "harness_cpu_s": time.process_time(),
         "series": recorder.series,
         "longest_stalls_s": recorder.longest_stalls_s,
+        "stall_ends_s": recorder.stall_ends_s,
     }
 
 
-def _list_ejected_members(settings: Settings, run_name: str) -> list[str]:
-    """Includes the members that were readmitted, which the report does not list as ejected."""
+def _list_ejections(settings: Settings, run_name: str) -> list[Record]:
+    """Includes those of members that were readmitted, which the report does not list as ejected."""
     events = map(json.loads, settings.get_output_path(run_name, _EVENTS_FILE).read_text().splitlines())
-    return sorted({event["member"] for event in events if event["event"] == "ejected"})
+    return [{field: event[field] for field in _EJECTION_FIELDS} for event in events if event["event"] == "ejected"]
 
 
 def _finish_run(settings: Settings, run_name: str, record: Record) -> int:
     roster = {"hosts": [vars(host) for host in settings.hosts], "roster_digest": settings.hash_roster()}
-    record["ever_ejected"] = _list_ejected_members(settings, run_name) if record["report"] else []
+    record["ejections"] = _list_ejections(settings, run_name) if record["report"] else []
+    record["ever_ejected"] = sorted({ejection["member"] for ejection in record["ejections"]})
     write_record(settings.get_output_path(run_name, "sender.json"), record | roster)
     if not (report := record["report"]):
         log = settings.get_output_path(run_name, "sender.log").read_text(errors="replace")

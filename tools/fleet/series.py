@@ -6,24 +6,23 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 from tools.fleet.datasets import measure_source_size
+from tools.fleet.faults import FaultKind, pause_host
 from tools.fleet.lifecycle import remove_run_data
 from tools.fleet.processes import Daemon, list_daemons, stop_daemons
 from tools.fleet.sampler import SAMPLER_DAEMON
 from tools.fleet.schedule import Slot, SlotKind, read_schedule
 from tools.fleet.settings import Settings
-from tools.fleet.values import FleetError, write_record
+from tools.fleet.values import FleetError, sleep_until, write_record
 from tools.testbed.processes import REPOSITORY_ROOT, Argument
 
 _MAX_START_DELAY_S = 300
 _MAX_LATENESS_S = 1
 _MAX_OUTPUT_CHARACTERS = 2000
-
-
-def _sleep_until(unix_time: float) -> None:
-    time.sleep(max(0, unix_time - time.time()))
+_MAX_SAMPLE_COUNT = 300  # Bounds the size of a host's record.
 
 
 class _SlotRunner:
@@ -37,10 +36,12 @@ class _SlotRunner:
         self._is_sender = settings.local_host == settings.hosts[0]
 
     def run_slot(self) -> None:
-        _sleep_until(self._slot_time)
+        sleep_until(self._slot_time)
         self._prepare_host()
-        options: list[Argument] = ["--dataset", self._dataset, "--interval", self._slot.interval_s]
+        interval_s = max(self._slot.interval_s, self._slot.duration_s / _MAX_SAMPLE_COUNT)
+        options: list[Argument] = ["--dataset", self._dataset, "--interval", interval_s]
         self._run_subcommand("sample", self._slot.name, *options, "--timeout", self._slot.duration_s)
+        self._schedule_faults()
         if (lateness_s := time.time() - self._start_time) > _MAX_LATENESS_S:
             self.failures.append(f"the setup ended {lateness_s:.0f} s late")
         if self._slot.kind == SlotKind.COMMAND:
@@ -49,7 +50,7 @@ class _SlotRunner:
             return
         if self._is_sender:
             self._run_sender()
-        _sleep_until(self._check_time)
+        sleep_until(self._check_time)
         timeout_s = max(0.1, self._check_time + self._slot.check_s - time.time() - _MAX_LATENESS_S)
         self._run_subcommand("check", self._slot.name, "--dataset", self._dataset, "--timeout", timeout_s)
 
@@ -81,11 +82,23 @@ class _SlotRunner:
         if self._is_sender and slot.kind == SlotKind.PUSH and measure_source_size(self._settings) != slot.size:
             self._run_subcommand("generate", f"{slot.size}b", "--seed", slot.name)
         # A receiver that started before all hosts had stopped theirs would fetch the previous slot's dataset.
-        _sleep_until(self._slot_time + slot.setup_s / 2)
+        sleep_until(self._slot_time + slot.setup_s / 2)
         fanout_option = [] if slot.relay else ["--fanout"]
         self._run_subcommand("start", *fanout_option, *slot.start_options, "--", *slot.receive_options)
         if slot.kind == SlotKind.STREAM:
             self._run_subcommand("read-stream", slot.name, "--timeout", slot.duration_s)
+
+    def _schedule_faults(self) -> None:
+        settings, slot = self._settings, self._slot
+        for fault in slot.faults:
+            if fault.kind == FaultKind.IMPAIR:
+                times: list[Argument] = ["--at", self._start_time + fault.after_s, "--duration", fault.duration_s]
+                self._run_subcommand("impair", fault.target, f"{fault.rate}bit", *times)
+            elif fault.target in settings.local_host.list_selectors():
+                threading.Thread(target=pause_host, args=(settings, fault, self._start_time), daemon=True).start()
+        if self._is_sender and slot.faults:
+            faults = [vars(fault) | {"kind": fault.kind.value} for fault in slot.faults]
+            write_record(settings.get_output_path(slot.name, "faults.json"), {"faults": faults})
 
     def _run_sender(self) -> None:
         slot = self._slot
@@ -93,7 +106,7 @@ class _SlotRunner:
         if slot.kind == SlotKind.STREAM:
             words = ["stream", slot.name, f"{slot.rate}bit", slot.stream_s]
         words += ["--relay"] if slot.relay else []
-        _sleep_until(self._start_time - _MAX_LATENESS_S)
+        sleep_until(self._start_time - _MAX_LATENESS_S)
         timeout_s = max(2 * _MAX_LATENESS_S, self._check_time - max(time.time(), self._start_time))
         words += ["--at", self._start_time, "--timeout", timeout_s, "--interval", slot.interval_s]
         self._run_subcommand(*words, "--", *slot.send_options)
@@ -106,7 +119,7 @@ class _SlotRunner:
             "FLEET_START_TIME": f"{self._start_time:.0f}",
             "FLEET_DATA_DIRECTORY": str(settings.data_directory),
         }
-        _sleep_until(self._slot_time + slot.setup_s / 2)
+        sleep_until(self._slot_time + slot.setup_s / 2)
         environment = os.environ | slot.environment | variables
         output_path = settings.run_directory / "command.out"
         with output_path.open("wb") as output:
@@ -133,6 +146,10 @@ class _SlotRunner:
 def run_series(settings: Settings, arguments: argparse.Namespace) -> int:
     """Runs the slots of a schedule from --at on. Exits with 1 if a step failed on this host."""
     slots = read_schedule(arguments.schedule)
+    selectors = {selector for host in settings.hosts for selector in host.list_selectors()}
+    for fault in (fault for slot in slots for fault in slot.faults):
+        if fault.kind == FaultKind.PAUSE and fault.target not in selectors:
+            raise FleetError(f"the target {fault.target!r} of a pause is not a host, SITE or SITE/RACK")
     if (delay_s := arguments.at - time.time()) > _MAX_START_DELAY_S:
         raise FleetError(f"--at is {delay_s:.0f} s ahead; expected at most {_MAX_START_DELAY_S}")
     slot_time, dataset, failure_count = round(arguments.at), "", 0

@@ -28,6 +28,9 @@ class Host:
     def list_receivers(self) -> list[str]:
         return [f"{self.name}-{index}" for index in range(self.receiver_count)]
 
+    def list_selectors(self) -> list[str]:
+        return [self.name, self.site, f"{self.site}/{self.rack}"]
+
 
 @dataclasses.dataclass(frozen=True)
 class Settings:

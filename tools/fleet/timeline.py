@@ -31,9 +31,11 @@ class HostTimeline:
         weight = (time_s - self.times_s[index - 1]) / (self.times_s[index] - self.times_s[index - 1])
         return values[index - 1] + weight * (values[index] - values[index - 1])
 
-    def compute_usage(self, end_s: float) -> dict[str, float]:
-        """Returns the increase of each counter from the run's start to `end_s`."""
-        return {name: self.interpolate_column(name, end_s) - self.interpolate_column(name, 0) for name in self.columns}
+    def compute_usage(self, end_s: float, begin_s: float = 0) -> dict[str, float]:
+        """Returns the increase of each counter from `begin_s` to `end_s`."""
+        return {
+            name: self.interpolate_column(name, end_s) - self.interpolate_column(name, begin_s) for name in self.columns
+        }
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,6 +44,7 @@ class Timeline:
     run: Run | None  # None for a foreign command.
     byte_count: int
     hosts: list[HostTimeline]  # In the order of completion.
+    faults: list[Record]  # Those of the schedule.
 
     @property
     def duration_s(self) -> float:
@@ -78,4 +81,6 @@ def load_timeline(directories: list[Path], run_name: str) -> Timeline:
         hosts.append(_build_host(name, samples[name], commands[name]["start_time"], phases_s))
     if not hosts:
         raise FleetError(f"expected {run_name}/HOST.samples.json, and a sender's report or a command's records")
-    return Timeline(run_name, run, byte_count, sorted(hosts, key=lambda host: (host.phases_s["complete"], host.name)))
+    hosts.sort(key=lambda host: (host.phases_s["complete"], host.name))
+    schedules = load_records(directories, run_name, ".faults.json").values()
+    return Timeline(run_name, run, byte_count, hosts, [fault for schedule in schedules for fault in schedule["faults"]])

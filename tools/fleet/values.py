@@ -1,8 +1,9 @@
-"""Command-line values, JSON records and percentiles."""
+"""Command-line values, times, JSON records and percentiles."""
 
 import json
 import math
 import re
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -50,6 +51,10 @@ def parse_name(text: str) -> str:
     if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,59}", text):
         raise ValueError(f"the name {text!r} is not 1 to 60 characters of A-Z a-z 0-9 . _ -")
     return text
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
 
 
 def replace_file(path: Path, text: str) -> None:

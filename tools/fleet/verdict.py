@@ -32,7 +32,7 @@ class Run:
             matches = {
                 name
                 for name, host in self.member_hosts.items()
-                if fnmatch.filter([name, host.name, host.site, f"{host.site}/{host.rack}"], pattern)
+                if fnmatch.filter([name, *host.list_selectors()], pattern)
             }
             if not matches:
                 raise FleetError(f"the selector {pattern!r} matches no receiver, host, SITE or SITE/RACK")
@@ -50,6 +50,22 @@ class Run:
     def find_verified_members(self) -> set[str]:
         expected_digest = self.sender["source"]["digest"]
         return {name for name, receiver in self.receivers.items() if receiver.get("digest") == expected_digest}
+
+    def find_unread_members(self) -> set[str]:
+        """Returns the members that were to have no reader, and whose own status says that they stored the stream."""
+        return {
+            name
+            for name, receiver in self.receivers.items()
+            if receiver.get("is_unread") and receiver["transfer"].get("durable_offset") == self.report["bytes"]
+        }
+
+    def compare_prefixes(self) -> dict[str, bool]:
+        """Maps each member whose reader did not reach the end to whether its last recorded prefix is right."""
+        return {
+            name: prefix["digest"] == self.sender["source"]["prefix_digests"].get(str(prefix["bytes"]))
+            for name, receiver in self.receivers.items()
+            if "digest" not in receiver and (prefix := receiver["reader"].get("prefix"))
+        }
 
 
 @dataclasses.dataclass(frozen=True)
@@ -87,11 +103,13 @@ def find_violations(run: Run, expectations: Expectations) -> dict[str, list[str]
     healthy = run.member_hosts.keys() - expectations.faulted
     ejected = {entry["name"] for entry in run.report["ejected"]}
     hashed = run.find_hashed_members()
-    without_copy = run.receivers.keys() - hashed - _find_interrupted_readers(run, expectations.faulted)
+    without_copy = run.receivers.keys() - hashed - run.find_unread_members()
+    without_copy -= _find_interrupted_readers(run, expectations.faulted)
     roster_digest = run.sender["roster_digest"]
     violations = {
         "unexpected_report_fields": _find_report_errors(run),
         "wrong_copy": hashed - run.find_verified_members(),
+        "wrong_prefix": {name for name, is_right in run.compare_prefixes().items() if not is_right},
         "delivered_without_copy": without_copy & set(run.report["delivered"]),
         "healthy_but_ejected": healthy & (ejected | set(run.sender["ever_ejected"])),
         "not_ejected": expectations.ejected - ejected,

@@ -23,18 +23,23 @@ def run_treecast(*arguments: Argument, timeout_s: float = 300) -> subprocess.Com
     return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout_s)
 
 
-def query_status(directory: Path, timeout_s: float = 5) -> JsonObject:
-    """Asks the control socket in `directory`. Returns {} if no process answers within `timeout_s`."""
+def query_control_socket(directory: Path, command: str, timeout_s: float = 5) -> JsonObject:
+    """Sends `command` to the control socket in `directory`. Returns {} if no process answers within `timeout_s`."""
     with contextlib.suppress(OSError, json.JSONDecodeError), contextlib.ExitStack() as resources:
         descriptor = os.open(directory, os.O_PATH)
         resources.callback(os.close, descriptor)
         connection = resources.enter_context(socket.socket(socket.AF_UNIX))
         connection.settimeout(timeout_s)
         connection.connect(f"/proc/self/fd/{descriptor}/control.sock")
-        connection.sendall(b'{"command": "status"}\n')
-        status: JsonObject = json.load(resources.enter_context(connection.makefile("rb")))
-        return status if "name" in status else {}
+        connection.sendall(json.dumps({"command": command}).encode() + b"\n")
+        return dict(json.load(resources.enter_context(connection.makefile("rb"))))
     return {}
+
+
+def query_status(directory: Path, timeout_s: float = 5) -> JsonObject:
+    """Returns {} if no process answers with its status within `timeout_s`."""
+    status = query_control_socket(directory, "status", timeout_s)
+    return status if "name" in status else {}
 
 
 def _run_status_command(directory_option: str, directory: Path) -> JsonObject:
