@@ -183,10 +183,8 @@ void Lane::review_candidate(Candidate& candidate, TimePoint now) {
     refused_.insert({offset, demand_.is_repair ? candidate.requested.get_upper_bound() : 0});
     cancel_requests(candidate, {candidate.holds(offset, now) ? candidate.held.end : 0, kMaxOffset});
   } else if (is_overdue && !candidate.holds(offset, now)) {
-    const Distance distance = router_.get_parent() ? router_.get_parent()->get_distance() : Distance::kSender;
-    const Candidate* holder = find_holder(offset, &candidate, now, [&](const Candidate& other) {
-      return other.get_distance() < distance || (other.get_distance() == distance && !other.is_full);
-    });
+    const Candidate* holder =
+        find_holder(offset, &candidate, now, [&](const Candidate& other) { return may_bypass_parent(other); });
     if (holder) cancel_requests(candidate, holder->held);
   }
   // The node has become slower since it was given these requests.
@@ -272,17 +270,24 @@ Candidate* Lane::find_site_peer(TimePoint now) {
   return nullptr;
 }
 
+// A parent that lacks a byte is about to get it. The nodes that hold it already are nearer to the sender, so serving
+// the parent's children too would delay the parent further. Repairs are too few for that.
+bool Lane::may_bypass_parent(const Candidate& holder) const {
+  const Candidate* const parent = router_.get_parent();
+  if (!parent || &holder == parent || parent->route->prospect != Prospect::kRouted) return true;
+  return holder.get_distance() < parent->get_distance() ||
+         (holder.get_distance() == parent->get_distance() && demand_.is_repair && !holder.is_full);
+}
+
 Candidate* Lane::select_supplier(Range range, TimePoint now) {
   const Offset offset = range.begin;
   Candidate* const parent = router_.get_parent();
   const bool is_routed = parent && parent->route->prospect == Prospect::kRouted;
-  const Distance parent_distance = is_routed ? parent->get_distance() : Distance::kSender;
   const bool is_held = is_routed && parent->holds(offset, now);
   const bool is_overdue = offset < demand_.overdue_end || stall_.get_duration(now) >= kOverdueDelay;
   Candidate* first = find_holder(offset, nullptr, now, [&](const Candidate& other) {
     if (is_routed && other.is_penalized(now) && (is_held || !is_overdue)) return false;
-    return other.get_distance() < parent_distance ||
-           (other.get_distance() == parent_distance && !is_held && (&other == parent || !is_routed || !other.is_full));
+    return is_held ? other.get_distance() < parent->get_distance() : may_bypass_parent(other);
   });
   if (!first && demand_.is_repair && parent &&
       context_.get_site(parent->peer.get_node()) != context_.get_site(context_.self) &&
@@ -292,7 +297,7 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
   if (!first) first = parent;
   // Requests that wait, as beyond the end of the log, must not block an earlier range that is missing again.
   if (!first || has_credit(*first, first->holds(offset, now) ? first->held.end : kMaxOffset)) return first;
-  if (!is_overdue) return nullptr;
+  if (!is_overdue || !first->holds(offset, now)) return nullptr;
 
   if (Candidate* const holder = find_holder(offset, first, now, [&](const Candidate& other) {
         return other.get_distance() <= first->get_distance() && has_credit(other) && !other.is_penalized(now) &&
@@ -300,7 +305,6 @@ Candidate* Lane::select_supplier(Range range, TimePoint now) {
       })) {
     return holder;
   }
-  if (!first->holds(offset, now)) return nullptr;
   Candidate* const alternative = router_.find_alternative(*first, offset, now);
   return alternative && has_credit(*alternative) ? alternative : nullptr;
 }

@@ -23,7 +23,7 @@ struct LaneDemand {
 };
 
 /// Fetches one stripe at one cursor. Each missing range goes to the parent, as far as that has credit, unless a nearer
-/// node holds it. An overdue range goes to any holder that is no farther.
+/// node holds it. An overdue range that the parent holds, and has no credit for, goes to a holder that is no farther.
 class Lane {
  public:
   struct Assignment {
@@ -77,6 +77,8 @@ class Lane {
   void penalize_supplier(Candidate& supplier, std::string_view cause, Duration first_penalty, TimePoint now);
   void review_candidate(Candidate& candidate, TimePoint now);
   void cancel_requests(Candidate& candidate, Range bounds);
+  /// True if `holder` should serve a range that the parent lacks.
+  bool may_bypass_parent(const Candidate& holder) const;
   Candidate* select_supplier(Range range, TimePoint now);
   /// The nearest node but `excluded` that holds `offset` and satisfies `predicate`. Penalized ones come last.
   Candidate* find_holder(Offset offset, const Candidate* excluded, TimePoint now, const auto& predicate);
