@@ -248,7 +248,7 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
     const Rate spare_rate =
         std::min(progress_.get_spare_rate(), std::max(group_.get_estimate().rate - reserved_rate, kProgressRate));
     // A member that held itself below --min-rate would measure its own limit.
-    const Rate floor_rate = announcement.min_rate * kCatchUpHeadroom - group_rate * (1 - group_.get_loss());
+    const Rate floor_rate = announcement.min_rate * kCatchUpHeadroom - (get_goodput() - unicast_rate_);
     backfill.max_rate = std::min(backfill.max_rate, std::max(spare_rate, floor_rate));
   }
   // By relay, the live bytes need every member's upload, and others wait for this member's stripes.
