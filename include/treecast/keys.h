@@ -16,4 +16,11 @@ void create_cluster_keys(const std::filesystem::path& output_directory,
 /// roster's column public_key.
 std::string create_host_key(const std::filesystem::path& output_directory, const std::string& member_name);
 
+/// Writes a key that can only read to `output_directory`/`name`.key in the same way, for the followers of the cluster
+/// whose receiver.key or sender.key is `key_file`. Returns the line that admits it in a member's key file, for the
+/// dataset and stream names that match `scope_patterns`, or for all.
+std::string create_follower_key(const std::filesystem::path& output_directory, const std::string& name,
+                                const std::filesystem::path& key_file,
+                                const std::vector<std::string>& scope_patterns = {});
+
 }  // namespace treecast

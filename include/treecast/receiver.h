@@ -46,6 +46,12 @@ struct ReceiverOptions {
   /// changed in their source, such as a configuration file. The reload names them, or the Error that this throws.
   std::function<std::vector<std::string>()> list_changed_settings;
   std::filesystem::path identity_file;  ///< The host key, if the receiver has one. See create_host_key().
+
+  /// With the address of a member, this receiver is a follower: it has no roster row, and keeps only these datasets and
+  /// streams up to date. `key_file` may then be that of create_follower_key().
+  std::vector<std::string> followed_addresses;
+  std::vector<std::string> followed_datasets;
+  std::vector<std::string> followed_streams;
 };
 
 /// A resident receiver: accepts every transfer that names it, and serves its neighbours in the trees.

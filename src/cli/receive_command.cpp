@@ -13,6 +13,11 @@ namespace {
 constexpr int kMmapThreshold = 2 * 1024 * 1024;
 constexpr int kMaxArenaCount = 8;
 
+CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::vector<std::string>& values,
+                             const std::string& description) {
+  return command.add_option(name, values, description + "; repeatable")->take_all()->allow_extra_args(false);
+}
+
 int run_receiver(ReceiverOptions options) {
   // Without a fixed threshold, glibc raises its trim threshold too, and an idle receiver keeps freed memory.
   mallopt(M_MMAP_THRESHOLD, kMmapThreshold);
@@ -38,10 +43,12 @@ void add_receive_command(CLI::App& application) {
   CLI::App& command = add_command(application, "receive", "Run the receiver daemon of this server");
   command.footer(
       "The hook gets TREECAST_DATASET, TREECAST_VERSION and TREECAST_PATH in its environment.\n\n"
-      "Example:\n"
-      "  treecast receive --name an0001 --key receiver.key --data-dir /data/treecast");
+      "Examples:\n"
+      "  treecast receive --name an0001 --key receiver.key --data-dir /data/treecast\n"
+      "  treecast receive --follow an0001:7400 --dataset grch38 --key cloud.key --data-dir /data/treecast");
   const auto options = std::make_shared<ReceiverOptions>();
-  add_file_option(command, "--key", options->key_file, "receiver.key, or several concatenated")->required();
+  add_file_option(command, "--key", options->key_file, "receiver.key, or several concatenated; or a follower's key")
+      ->required();
   add_file_option(command, "--identity", options->identity_file, "This host's key, from `keygen --member`");
   add_data_directory_option(command, options->data_directory)->required();
   command.add_option("--name", options->name, "The name in the roster (default: the host name)")->type_name("NAME");
@@ -67,7 +74,18 @@ void add_receive_command(CLI::App& application) {
       ->type_name("SIZE");
   command.add_flag("--public-streams", options->has_public_streams,
                    "Let all local users read streams, not only the receiver's group");
+  add_list_option(command, "--follow", options->followed_addresses, "Follow this member, without a roster row")
+      ->type_name("ADDRESS:PORT");
+  add_list_option(command, "--dataset", options->followed_datasets, "A dataset to follow")->type_name("NAME");
+  add_list_option(command, "--stream", options->followed_streams, "A stream to follow")->type_name("NAME");
   set_command_action(command, [&command, options] {
+    // A configuration file's top-level keys may be meant for other subcommands.
+    const auto is_unused = [&](const char* name) {
+      return options->followed_addresses.empty() &&
+             std::ranges::count(command.parse_order(), command.get_option(name)) == 0;
+    };
+    if (is_unused("--dataset")) options->followed_datasets.clear();
+    if (is_unused("--stream")) options->followed_streams.clear();
     options->list_changed_settings = watch_config_files(command);
     return run_receiver(*options);
   });

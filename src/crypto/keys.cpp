@@ -3,11 +3,9 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
-#include <boost/algorithm/string/erase.hpp>
-#include <iterator>
 #include <map>
-#include <sstream>
 
+#include "crypto/key_lines.h"
 #include "crypto/random.h"
 #include "treecast/error.h"
 
@@ -16,7 +14,6 @@ namespace {
 
 /// A receiver tries every key on each datagram of an unknown session.
 constexpr size_t kMaxKeyCount = 64;
-constexpr size_t kMaxKeyFileSize = 64 * kKiB;
 
 using KeyValue = std::array<uint8_t, 32>;
 
@@ -51,6 +48,7 @@ KeyLine parse_line(const std::vector<std::string>& fields, const KeyKind& kind, 
   if (fields[0] == other_kind.label || fields[0] == other_kind.scoped_label) {
     throw UsageError(fmt::format("found a {0} key, but a {1} needs the file {1}.key", other_kind.role, kind.role));
   }
+  if (fields[0] == kFollowerKeyLabel) throw UsageError("found a follower key, which only `receive --follow` takes");
   const bool is_scoped = fields[0] == kind.scoped_label;
   const bool has_valid_fields = is_scoped ? fields.size() > 3 : fields.size() == 3 && fields[0] == kind.label;
   KeyLine key;
@@ -65,25 +63,16 @@ KeyLine parse_line(const std::vector<std::string>& fields, const KeyKind& kind, 
 
 template <typename Key>
 std::vector<Key> parse_keys(std::string_view text, const KeyKind& kind, const KeyKind& other_kind) {
-  if (text.size() > kMaxKeyFileSize) throw UsageError(fmt::format("larger than {} KiB", kMaxKeyFileSize / kKiB));
   std::vector<Key> keys;
   std::map<KeyValue, KeyScope> scopes;
-  std::istringstream lines(boost::erase_all_copy(std::string(text), kUtf8ByteOrderMark));
-  std::string line;
-  for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
-    std::istringstream line_stream(line);
-    const std::vector<std::string> fields(std::istream_iterator<std::string>(line_stream), {});
-    if (fields.empty() || fields[0].starts_with('#')) continue;
-    try {
-      KeyLine key = parse_line(fields, kind, other_kind);
-      // The wider scope would silently win.
-      if (scopes.try_emplace(key.second, key.scope).first->second != key.scope)
-        throw UsageError("an earlier line has the same key with another scope");
-      keys.push_back({key.first, key.second, std::move(key.scope)});
-    } catch (const UsageError& error) {
-      throw UsageError(fmt::format("line {}: {}", line_number, error.what()));
-    }
-  }
+  visit_key_lines(text, [&](const std::vector<std::string>& fields) {
+    if (fields[0] == kFollowerAdmissionLabel && &kind == &kReceiverKind) return;
+    KeyLine key = parse_line(fields, kind, other_kind);
+    // The wider scope would silently win.
+    if (scopes.try_emplace(key.second, key.scope).first->second != key.scope)
+      throw UsageError("an earlier line has the same key with another scope");
+    keys.push_back({key.first, key.second, std::move(key.scope)});
+  });
   if (keys.size() > kMaxKeyCount) throw UsageError(fmt::format("{} keys; the limit is {}", keys.size(), kMaxKeyCount));
   if (keys.empty()) throw UsageError(fmt::format("no {} key found; 'treecast keygen' creates one", kind.role));
   return keys;

@@ -28,6 +28,8 @@ struct Environment {
   Connector* connector = nullptr;  ///< Opens the connections that carry the unicast data.
   /// A receiver's host key, if it has one, or the sender's key, which its RosterQuorum installs.
   std::shared_ptr<const Identity> identity;
+  /// The latest poll after which requested bytes waited for a member's connection. Followers are served after those.
+  TimePoint member_backlog_time = kInfinitePast;
   std::optional<Digest> object_secret;  ///< The keys of ObjectCookie::key_box are derived from it.
 
   std::array<uint8_t, 32> generate_secret() const {

@@ -5,10 +5,12 @@
 #include <unistd.h>
 
 #include "base/hex.h"
+#include "crypto/follower_key.h"
 #include "crypto/host_key_file.h"
 #include "crypto/keys.h"
 #include "crypto/random.h"
 #include "net/descriptor.h"
+#include "runtime/input_file.h"
 #include "storage/fs/file_operations.h"
 #include "storage/fs/posix_file_system.h"
 #include "topology/roster.h"
@@ -31,6 +33,19 @@ void write_key_file(const Path& path, const std::string& text) {
   file->sync();
 }
 
+void write_named_key_file(const Path& output_directory, std::string_view option, const std::string& name,
+                          const std::string& text) {
+  if (name.empty() || name.size() > kMaxMemberNameSize || name.find('/') != std::string::npos) {
+    throw UsageError(fmt::format("{} {:?} must have 1 to {} bytes and no '/', because it names the key file", option,
+                                 name, kMaxMemberNameSize));
+  }
+  const Path path = output_directory / (name + ".key");
+  require_new_path(path);
+  create_directories(get_posix_file_system(), output_directory);
+  write_key_file(path, text);
+  get_posix_file_system().sync_directory(output_directory);
+}
+
 }  // namespace
 
 void create_cluster_keys(const std::filesystem::path& output_directory,
@@ -47,17 +62,20 @@ void create_cluster_keys(const std::filesystem::path& output_directory,
 }
 
 std::string create_host_key(const std::filesystem::path& output_directory, const std::string& member_name) {
-  if (member_name.empty() || member_name.size() > kMaxMemberNameSize || member_name.find('/') != std::string::npos) {
-    throw UsageError(fmt::format("--member {:?} must have 1 to {} bytes and no '/', because it names the key file",
-                                 member_name, kMaxMemberNameSize));
-  }
-  const Path path = output_directory / (member_name + ".key");
-  require_new_path(path);
-  create_directories(get_posix_file_system(), output_directory);
   const auto seed = generate_random<SigningSeed>();
-  write_key_file(path, format_host_key(seed));
-  get_posix_file_system().sync_directory(output_directory);
+  write_named_key_file(output_directory, "--member", member_name, format_host_key(seed));
   return format_hex(Signer(seed).get_public_key());
+}
+
+std::string create_follower_key(const std::filesystem::path& output_directory, const std::string& name,
+                                const std::filesystem::path& key_file, const std::vector<std::string>& scope_patterns) {
+  const auto seed = generate_random<SigningSeed>();
+  const ScopedKey admission{Signer(seed).get_public_key(), parse_key_scope(scope_patterns)};
+  std::string text = "# " + format_follower_admission(admission);
+  for (const ReceiverKey& key : parse_key_file(key_file, parse_keys_of_either_kind))
+    text += format_follower_key({derive_follower_key(key).sender, seed});
+  write_named_key_file(output_directory, "--follower", name, text);
+  return format_follower_admission(admission);
 }
 
 }  // namespace treecast

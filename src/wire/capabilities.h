@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/codec.h"
+#include "crypto/signature.h"
 
 namespace treecast {
 
@@ -42,9 +44,10 @@ struct HandshakePayload {
   /// In the first message: the service that the initiator asks for.
   uint64_t channel_id = 0;
   uint64_t session_tag = 0;
-  uint32_t member = 0;  ///< In the first message: the initiator's index in the service's roster.
+  uint32_t member = 0;                    ///< In the first message: the initiator's index in the service's roster.
+  std::optional<PublicKey> follower_key;  ///< In a follower's first message. The session's keys are bound to it.
 
-  void visit_fields(auto& visit) { visit(capabilities, Fixed{channel_id}, Fixed{session_tag}, member); }
+  void visit_fields(auto& visit) { visit(capabilities, Fixed{channel_id}, Fixed{session_tag}, member, follower_key); }
 };
 
 }  // namespace treecast

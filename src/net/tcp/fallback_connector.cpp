@@ -120,10 +120,12 @@ class FallbackConnector::RacingConnection final : public Connection {
 };
 
 std::unique_ptr<Connection> FallbackConnector::open_connection(const Address& address, const Service& service) {
+  if (!service.follower_secrets.empty()) return preferred_.open_connection(address, service);
   return std::make_unique<RacingConnection>(*this, address, service);
 }
 
 std::unique_ptr<Listener> FallbackConnector::open_listener(const Service& service) {
+  if (!service.follower_secrets.empty()) return preferred_.open_listener(service);
   return std::make_unique<DualListener>(preferred_.open_listener(service), fallback_.open_listener(service));
 }
 

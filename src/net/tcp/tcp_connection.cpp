@@ -85,7 +85,10 @@ TcpConnection::TcpConnection(TcpConnectionPool& pool, std::unique_ptr<TcpSocket>
 }
 
 TcpConnection::TcpConnection(TcpConnectionPool& pool, TcpSession session)
-    : pool_(pool), cluster_key_(session.cluster_key), peer_member_(session.parameters.member) {
+    : pool_(pool),
+      cluster_key_(session.cluster_key),
+      peer_member_(session.parameters.member),
+      follower_key_(session.parameters.follower_key) {
   start_stream(std::move(session));
   pool_.connections_.insert(this);
 }

@@ -70,6 +70,7 @@ class TcpConnection final : public Connection {
   uint64_t get_received_size() const override;
   uint64_t get_undelivered_size() const override { return stream_ ? stream_->get_undelivered_size() : 0; }
   std::optional<MemberIndex> get_peer_member() const override { return peer_member_; }
+  std::optional<PublicKey> get_follower_key() const override { return follower_key_; }
 
  private:
   friend class TcpConnectionPool;
@@ -82,6 +83,7 @@ class TcpConnection final : public Connection {
   ClusterKey cluster_key_;
   CapabilitySet capabilities_;
   std::optional<MemberIndex> peer_member_;
+  std::optional<PublicKey> follower_key_;
   std::unique_ptr<TcpHandshake> handshake_;  ///< Set while connecting.
   std::vector<Record> early_records_;        ///< Queued while connecting.
   size_t early_size_ = 0;

@@ -24,7 +24,10 @@ class TcpConnector::ServiceListener final : public Listener {
     while (!sessions_.empty()) {
       TcpSession session = std::move(sessions_.front());
       sessions_.pop_front();
-      if (std::ranges::count(connector_.options_.get_keys(), session.cluster_key) == 0) continue;
+      // The handshake tries the keys of all services.
+      const std::vector<ClusterKey>& secrets = service_.follower_secrets;
+      if (std::ranges::count(secrets.empty() ? connector_.options_.get_keys() : secrets, session.cluster_key) == 0)
+        continue;
       return std::make_unique<TcpConnection>(connector_.pool_, std::move(session));
     }
     return nullptr;
@@ -56,7 +59,8 @@ std::unique_ptr<Connection> TcpConnector::open_connection(const Address& address
   } catch (const Error&) {
     loop_.post([] {});  // There is no route or no descriptor. The user's next poll finds the connection closed.
   }
-  const ClusterKey key = options_.select_key(service.channel.id, address);
+  const ClusterKey key = service.follower_secrets.empty() ? options_.select_key(service.channel.id, address)
+                                                          : service.follower_secrets.front();
   return std::make_unique<TcpConnection>(pool_, std::move(socket), key, service);
 }
 
@@ -131,8 +135,11 @@ void TcpConnector::start_handshake(std::unique_ptr<TcpSocket> socket) {
     ServiceListener* const listener = session ? find_listener(session->parameters) : nullptr;
     if (listener) listener->queue_session(std::move(*session));
   };
+  std::vector<ClusterKey> keys = options_.get_keys();
+  for (const ServiceListener* listener : listeners_)
+    std::ranges::copy(listener->get_service().follower_secrets, std::back_inserter(keys));
   entry->handshake =
-      std::make_unique<TcpHandshake>(loop_, std::move(socket), options_.get_keys(), find_service, complete_handshake);
+      std::make_unique<TcpHandshake>(loop_, std::move(socket), std::move(keys), find_service, complete_handshake);
 }
 
 TcpConnector::ServiceListener* TcpConnector::find_listener(const HandshakePayload& request) const {

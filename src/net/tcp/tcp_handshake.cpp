@@ -33,6 +33,7 @@ TcpHandshake::TcpHandshake(EventLoop& loop, std::unique_ptr<TcpSocket> socket, c
       session_{.socket = std::move(socket),
                .cluster_key = key,
                .parameters = {get_local_capabilities(), service.channel.id, service.session_tag, service.member}} {
+  if (!service.follower_secrets.empty()) session_.parameters.follower_key = service.identity->get_public_key();
   loop_.watch_descriptor(session_.socket->get_descriptor(), [this] { handle_event(); });
   loop_.set_descriptor_interest(session_.socket->get_descriptor(), false, true);
 }
@@ -92,6 +93,7 @@ TcpHandshake::Stage TcpHandshake::handle_request(ByteView message) {
     session_.socket->set_dscp(service->channel.dscp);
     if (!send_message({get_local_capabilities()}) || !require_member(*handshake_, *service, request->member))
       return Stage::kFailed;
+    if (request->follower_key && !handshake_->mix_initiator_key(*request->follower_key)) return Stage::kFailed;
     session_.secrets = handshake_->derive_session_secrets();
     return Stage::kAwaitingProof;
   }

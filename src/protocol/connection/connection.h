@@ -9,6 +9,7 @@
 
 #include "base/payload.h"
 #include "crypto/identity.h"
+#include "crypto/keys.h"
 #include "wire/announcement.h"
 #include "wire/capabilities.h"
 
@@ -51,6 +52,8 @@ class Connection {
   /// For an accepted connection: the peer's Service::member, which it has proved if that member has a host key. Unset
   /// if the connection has no handshake, as in the simulator.
   virtual std::optional<MemberIndex> get_peer_member() const { return std::nullopt; }
+  /// For an accepted connection of a follower: the key whose possession it has proved.
+  virtual std::optional<PublicKey> get_follower_key() const { return std::nullopt; }
 };
 
 /// What a connection is for. The channel selects the cluster key and the DSCP value.
@@ -62,6 +65,9 @@ struct Service {
   MemberIndex member = 0;      ///< This node.
   std::shared_ptr<const Identity> identity;  ///< Set if the roster has a public key for `member`.
   std::shared_ptr<const Topology> topology;  ///< A listener requires the host keys of this roster, if it is set.
+  /// Set for the followers' service, which uses only TCP. These replace the cluster keys: a listener accepts any of
+  /// them, and a connection uses the first.
+  std::vector<ClusterKey> follower_secrets;
 };
 
 /// Connections to a service are refused unless its listener exists.

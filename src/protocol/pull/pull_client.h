@@ -16,6 +16,7 @@ class PullClient {
 
   /// Takes the member's requests. Returns false once the connection is of no further use.
   bool poll(const ServedLog& log, PollTimer& timer);
+  bool has_backlog() const { return !ready_.empty(); }
   bool can_send() const { return !ready_.empty() && !is_reading_ && connection_->is_writable(); }
   /// Requires can_send(). Returns the payload's size, which is 0 if the bytes must be read from the disk first.
   uint64_t send_record(const ServedLog& log, uint64_t max_size);

@@ -84,6 +84,7 @@ void PullServer::send_records(const ServedLog& log, PollTimer& timer) {
     clients_.splice(clients_.end(), clients_, client);
   }
   for (PullClient& client : clients_) client.update_record_size(timer.now);
+  if (std::ranges::any_of(clients_, &PullClient::has_backlog)) context_.environment.member_backlog_time = timer.now;
 }
 
 void PullServer::sample_uplink(TimePoint now) {

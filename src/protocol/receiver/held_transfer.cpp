@@ -195,7 +195,7 @@ void HeldTransfer::poll_session(PollTimer& timer) {
   const bool needs_reopening = failure ? failure->reason == EjectionReason::kStorageError && timer.is_due(reopen_time_)
                                        : may_catch_up && watchdog_.poll(*replica_, timer.now);
   if (needs_reopening) restart(announcement_, true, timer.now);
-  if (!session_ && !is_absent_from_roster() && !is_session_blocked()) {
+  if (!session_ && !context_.is_follower && !is_absent_from_roster() && !is_session_blocked()) {
     roster_fetcher_->poll(timer);
     if (recorded_topology_ || roster_fetcher_->get_topology()) start_session(timer.now);
   }

@@ -15,6 +15,7 @@ namespace treecast {
 /// What the parts of a ReceiverNode share.
 struct ReceiverContext : StateFollower::Inputs {
   ReplicaStore& replicas;
+  bool is_follower = false;  ///< Its transfers start no MemberSession.
 };
 
 /// Returns the key of the session that has sent a Request or a HoldingsQuery.
@@ -56,6 +57,7 @@ class HeldTransfer {
   TransferId get_id() const { return announcement_.value.transfer.id; }
   SessionKey get_key() const { return {announcement_.value.generation, roster_tag_}; }
   const Replica& get_replica() const { return *replica_; }
+  Replica& get_replica() { return *replica_; }
   /// Null until the roster is known, and if it lacks this receiver.
   const TransferContext* get_context() const { return session_ ? &session_->get_context() : nullptr; }
   /// Also true if lacks_host_key().

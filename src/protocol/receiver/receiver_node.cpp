@@ -136,6 +136,21 @@ std::vector<WithdrawalNotice> ReceiverNode::list_withdrawal_notices() const {
   return notices;
 }
 
+StateFollower* ReceiverNode::find_record(TransferKind kind, const std::string& name) {
+  TransferSlot* const slot = find_slot(kind, name);
+  return slot ? &slot->get_follower() : nullptr;
+}
+
+std::optional<ResidentLog> ReceiverNode::find_log(TransferKind kind, const std::string& name, TransferId id) {
+  TransferSlot* const slot = find_slot(kind, name);
+  HeldTransfer* const transfer = slot ? slot->find_transfer(id) : nullptr;
+  if (slot && !transfer) slot->request_standby(id);
+  if (!transfer) return std::nullopt;
+  // A take-over keeps this member's durable bytes, but not those that it has only buffered.
+  const Offset end = kind == TransferKind::kStream ? transfer->get_replica().get_status().durable_end : kMaxOffset;
+  return ResidentLog{transfer->get_announcement(), transfer->get_replica(), transfer->get_context(), end};
+}
+
 bool ReceiverNode::accept_offer(const Offer& offer, MemberIndex origin, const Address& source_address, TimePoint now) {
   const TransferIdentity& transfer = offer.announcement.value.transfer;
   if (!name_.may_match(offer.recipient_name)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/receiver/resident_node.h"
 #include "protocol/receiver/transfer_slot.h"
 #include "protocol/standby/lease_table.h"
 #include "protocol/sweep_timer.h"
@@ -7,7 +8,7 @@
 namespace treecast {
 
 /// A resident receiver: accepts offers, and routes datagrams to its transfers.
-class ReceiverNode {
+class ReceiverNode final : public ResidentNode {
  public:
   struct Inputs {
     std::string name;
@@ -23,26 +24,21 @@ class ReceiverNode {
   ReceiverNode(const ReceiverNode&) = delete;
   ReceiverNode& operator=(const ReceiverNode&) = delete;
 
-  void handle_message(const Message& message, const Address& source_address, TimePoint now);
-  /// Takes the log bytes at header.offset: one packet, or consecutive packets with the last one's timestamp.
-  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now);
-  /// Sends what is due and returns the next deadline. Also call after each batch of datagrams or completions.
-  TimePoint poll(TimePoint now);
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override;
+  void handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+  void stop_untrusted_transfers(TimePoint now) override;
+  void apply_desired_states() override;
 
-  /// Stops the transfers whose key the verifier no longer accepts. Their stored data remains. Resumes those whose
-  /// key it accepts again.
-  void stop_untrusted_transfers(TimePoint now);
-  /// Applies each desired-state record again, which restores a lost `current` link.
-  void apply_desired_states();
+  std::vector<TransferSnapshot> get_snapshots(TimePoint now) const override;
+  std::vector<TransferSnapshot> get_active_snapshots(TimePoint now) const override;
+  size_t get_dormant_count() const override { return slots_.size() - active_slots_.size(); }
+  std::vector<WithdrawalNotice> list_withdrawal_notices() const override;
+  bool is_idle() const override { return is_idle_; }
 
-  /// One for each name that has a running transfer.
-  std::vector<TransferSnapshot> get_snapshots(TimePoint now) const;
-  /// The same without the dormant names, whose snapshots do not change.
-  std::vector<TransferSnapshot> get_active_snapshots(TimePoint now) const;
-  size_t get_dormant_count() const { return slots_.size() - active_slots_.size(); }
-  std::vector<WithdrawalNotice> list_withdrawal_notices() const;
-  /// True if every transfer is finished and serves nobody.
-  bool is_idle() const { return is_idle_; }
+  bool is_member() const override { return true; }
+  StateFollower* find_record(TransferKind kind, const std::string& name) override;
+  std::optional<ResidentLog> find_log(TransferKind kind, const std::string& name, TransferId id) override;
 
  private:
   /// A slot that is not active is dormant, and only a sweep polls it.

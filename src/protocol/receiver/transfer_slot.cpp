@@ -189,7 +189,8 @@ void TransferSlot::poll(size_t name_count, PollTimer& timer) {
   const bool is_confirming = transfers_.empty() && follower_.needs_confirmation() &&
                              !follower_.get_state().announcements.empty() && list_targets().empty();
   if (is_confirming) follower_.poll_refresh(nullptr, timer);
-  const bool is_refreshing = block_unconfirmed_publications(timer) || is_confirming;
+  const bool is_requested = follower_.poll_requested_refresh(timer);
+  const bool is_refreshing = block_unconfirmed_publications(timer) || is_confirming || is_requested;
   if (!stop_abandoned_run(has_sender, timer) && !is_refreshing) follower_.stop_refresh();
 }
 

@@ -69,6 +69,11 @@ void StateFollower::add_announcement(const Signed<Announcement>& announcement) {
   if (announcement.value.scope == TransferScope::kPartial) urgent_offer_count_ = kMaxMemberCount;
 }
 
+void StateFollower::merge_record(const Bytes& record) {
+  accept_object({ObjectReference::compute(record), {}, record});
+  roster_supplier_.reset();
+}
+
 DesiredState StateFollower::separate_untrusted_entries(DesiredState entries) {
   DesiredState trusted = entries;
   trusted.remove_invalid_entries(inputs_.verifier);
@@ -145,6 +150,16 @@ bool StateFollower::poll_refresh(const TransferContext* transfer, PollTimer& tim
   }
   confirm_record();
   return !is_loading_ && !has_changed_ && !needs_save_ && !is_saving_;
+}
+
+bool StateFollower::poll_requested_refresh(PollTimer& timer) {
+  if (refresh_request_time_ <= refreshed_time_ || timer.is_due(refresh_request_time_ + kReadExpiry) ||
+      !find_refresh_roster())
+    return false;
+  if (!poll_refresh(nullptr, timer)) return true;
+  // A request that came during this refresh needs another.
+  if (std::exchange(refreshed_time_, refresh_start_time_) != refresh_start_time_) timer.schedule(timer.now);
+  return false;
 }
 
 void StateFollower::stop_refresh() {

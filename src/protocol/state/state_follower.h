@@ -40,6 +40,8 @@ class StateFollower {
 
   /// `announcement` must be verified.
   void add_announcement(const Signed<Announcement>& announcement);
+  /// Merges the authentic entries of an encoded record that a follower has fetched. It fetches no roster.
+  void merge_record(const Bytes& record);
   /// Keeps revocations, which outlive their key. Restores the announcements and decisions whose key is trusted again.
   void remove_untrusted_entries();
   void handle_offer(const StateOffer& offer, const Address& source_address, TimePoint now);
@@ -57,6 +59,12 @@ class StateFollower {
   /// applied.
   bool poll_refresh(const TransferContext* transfer, PollTimer& timer);
   void stop_refresh();
+  /// Asks for a refresh on behalf of a follower, which repeats the call until get_refreshed_time() suffices.
+  void request_refresh(TimePoint now) { refresh_request_time_ = now; }
+  /// Returns true while it needs the refresh to continue.
+  bool poll_requested_refresh(PollTimer& timer);
+  /// When the latest requested refresh that has ended began.
+  TimePoint get_refreshed_time() const { return refreshed_time_; }
   /// True while Vote::is_unconfirmed is set, and a refresh in the recorded roster could clear it.
   bool needs_confirmation() const { return copy_.is_unconfirmed && find_refresh_roster().has_value(); }
   /// Clears Vote::is_unconfirmed.
@@ -66,6 +74,10 @@ class StateFollower {
 
   const DesiredState& get_state() const { return copy_.get_state(); }
   bool has_roster(const ObjectReference& roster) const;
+  /// Returns nullptr unless has_roster().
+  std::shared_ptr<const Topology> find_topology(const ObjectReference& roster) const;
+  /// True until the rosters that the record names are looked up.
+  bool is_loading() const { return is_loading_; }
   /// Returns nullopt while the roster is unknown, and if it lacks this member.
   std::optional<MemberIndex> find_own_index(const ObjectReference& roster) const;
   /// Requires has_roster(). The result has the stripes of `plan`, which may be that of another roster.
@@ -94,7 +106,6 @@ class StateFollower {
 
   /// Returns the recorded roster, unless it is unknown or lacks this member.
   std::optional<ReadRoster> find_refresh_roster() const;
-  std::shared_ptr<const Topology> find_topology(const ObjectReference& roster) const;
   /// Forgets which records are merged, so that they are fetched again.
   void clear_merged_records();
   /// Returns the trusted announcements and decisions of `entries`, and adds the others to untrusted_records_.
@@ -128,6 +139,8 @@ class StateFollower {
   TimePoint offer_time_ = kInfinitePast;
   std::optional<NeighbourRead> refresh_;
   TimePoint refresh_start_time_;
+  TimePoint refresh_request_time_ = kInfinitePast;
+  TimePoint refreshed_time_ = kInfinitePast;
   MajorityReader reader_;
 
   std::optional<WithdrawalNotice> notice_;

@@ -21,10 +21,12 @@
 #include "runtime/node/network_options.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/node/reload_event.h"
+#include "runtime/receiver/follower_setup.h"
 #include "runtime/receiver/hook_runner.h"
 #include "runtime/receiver/kept_log_server.h"
 #include "runtime/receiver/keyed_replica_store.h"
 #include "runtime/receiver/periodic_audit.h"
+#include "runtime/receiver/receiver_keys.h"
 #include "runtime/receiver/status_file.h"
 #include "runtime/system_errors.h"
 #include "runtime/unapplied_settings.h"
@@ -63,6 +65,7 @@ ReceiverOptions normalize_options(ReceiverOptions options) {
   if (options.audit_interval != 0s && options.audit_interval < 1s)
     throw UsageError("--audit-interval must be 0s or at least 1s");
   if (options.listen_address.empty()) options.listen_address = ReceiverOptions{}.listen_address;
+  check_follower_options(options);
   options.data_directory = std::filesystem::absolute(options.data_directory);
   return options;
 }
@@ -155,10 +158,10 @@ class Receiver::Implementation final : private PacketSink {
   explicit Implementation(ReceiverOptions options)
       : is_named_after_host_(options.name.empty()),
         options_(normalize_options(std::move(options))),
-        keys_(parse_key_file(options_.key_file, parse_receiver_keys)),
+        keys_(load_receiver_keys(options_)),
         identity_(load_identity(options_.identity_file)),
         status_file_(get_posix_file_system(), options_.data_directory),
-        runtime_(resolve_endpoint_options(options_), keys_, *this, identity_),
+        runtime_(resolve_endpoint_options(options_), keys_.ring, *this, identity_),
         executors_(runtime_.get_workers().get_executors()),
         disk_store_(get_posix_file_system(), executors_, runtime_.get_key_ring().get_verifier(),
                     {.data_directory = options_.data_directory,
@@ -173,11 +176,8 @@ class Receiver::Implementation final : private PacketSink {
         metrics_server_(start_metrics_server()),
         control_server_(runtime_.get_loop(), options_.data_directory, kControlSocketMode, create_control_handlers()),
         doctor_responder_(runtime_.get_environment(), create_doctor_inputs()),
-        node_(runtime_.get_environment(),
-              {options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_, disk_store_,
-               [] { return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us); },
-               is_named_after_host_},
-              TimePoint::clock::now()) {
+        node_(create_node()),
+        follower_server_(runtime_.get_environment(), *node_, keys_.follower_access) {
     disk_store_.audit_versions();
     reload_event_.watch(runtime_.get_loop(), [this] { reload_keys(); });
     write_log(LogSeverity::kInfo,
@@ -195,13 +195,29 @@ class Receiver::Implementation final : private PacketSink {
   void request_reload() const { reload_event_.trigger(); }
 
  private:
+  std::unique_ptr<ResidentNode> create_node() {
+    if (!options_.followed_addresses.empty())
+      return follower_setup_.emplace(options_, runtime_, keys_.follow_services).create_node(disk_store_, disk_store_);
+    const auto get_wall_time_us = [] {
+      return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
+    };
+    return std::make_unique<ReceiverNode>(
+        runtime_.get_environment(),
+        ReceiverNode::Inputs{options_.name, runtime_.get_key_ring().get_verifier(), keyed_store_, disk_store_,
+                             get_wall_time_us, is_named_after_host_},
+        TimePoint::clock::now());
+  }
+
   void reload_keys() {
     try {
       require_regular_file("--key", options_.key_file);
-      const std::vector<ReceiverKey> keys = parse_key_file(options_.key_file, parse_receiver_keys);
-      runtime_.get_key_ring().replace_keys(keys);
-      node_.stop_untrusted_transfers(TimePoint::clock::now());
-      write_log(LogSeverity::kInfo, fmt::format("reloaded {} key(s) from {}", keys.size(), options_.key_file.string()));
+      const ReceiverKeys keys = load_receiver_keys(options_);
+      runtime_.get_key_ring().replace_keys(keys.ring);
+      follower_server_.replace_access(keys.follower_access);
+      if (follower_setup_) follower_setup_->replace_services(keys.follow_services);
+      node_->stop_untrusted_transfers(TimePoint::clock::now());
+      write_log(LogSeverity::kInfo,
+                fmt::format("reloaded {} key(s) from {}", keys.ring.size(), options_.key_file.string()));
     } catch (const Error& error) {
       write_log(LogSeverity::kError, fmt::format("keeping the previous keys: {}", error.what()));
     }
@@ -209,17 +225,19 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
+    if (!node_->is_member()) return;  // Only another follower could have sealed the message.
     doctor_responder_.handle_message(message, source_address, now);
     kept_log_server_.handle_message(message, source_address);
-    node_.handle_message(message, source_address, now);
+    node_->handle_message(message, source_address, now);
   }
 
   void handle_data(const DataHeader& header, const Payload& payload, TimePoint now) override {
-    node_.handle_data(header, payload, now);
+    node_->handle_data(header, payload, now);
   }
 
   void handle_inventory_message(const InventoryMessage& message, const Address& source_address, size_t key_index,
                                 TimePoint now) override {
+    if (!node_->is_member()) return;
     inventory_collector_.fail_blocked_collections(now);
     const std::optional<InventoryMessage> reply = inventory_responder_.handle_message(message);
     if (reply) runtime_.send_inventory_message(*reply, source_address, key_index);
@@ -239,14 +257,15 @@ class Receiver::Implementation final : private PacketSink {
     if (damage_check_timer_.restart_if_due(now)) maintain_storage();
     if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
     if (disk_store_.take_state_change()) hook_runner_.request_scan();
-    return std::min({node_.poll(now), disk_store_.poll(now), audit_.poll(now, disk_store_.is_rehashing()),
-                     refresh_status(now), hook_runner_.poll(now), control_server_.poll(now),
-                     doctor_responder_.poll(now), damage_check_timer_.get_deadline(), watchdog_timer_.get_deadline()});
+    return std::min({node_->poll(now), follower_server_.poll(now), disk_store_.poll(now),
+                     audit_.poll(now, disk_store_.is_rehashing()), refresh_status(now), hook_runner_.poll(now),
+                     control_server_.poll(now), doctor_responder_.poll(now), damage_check_timer_.get_deadline(),
+                     watchdog_timer_.get_deadline()});
   }
 
   void handle_damage_report(const std::string& name) {
     disk_store_.handle_damage_report(name);
-    node_.apply_desired_states();
+    node_->apply_desired_states();
     disk_store_.check_damage_marks();
   }
 
@@ -261,10 +280,10 @@ class Receiver::Implementation final : private PacketSink {
 
   /// Follows every loop turn within the refresh interval, and causes no further turn if nothing changed.
   TimePoint refresh_status(TimePoint now) {
-    IntervalTimer& timer = node_.is_idle() ? idle_refresh_timer_ : refresh_timer_;
+    IntervalTimer& timer = node_->is_idle() ? idle_refresh_timer_ : refresh_timer_;
     if (!timer.restart_if_due(now)) return timer.get_deadline();
     if (now < full_refresh_time_ && !has_active_transfer_changed(now)) return full_refresh_time_;
-    full_refresh_time_ = now + static_cast<int64_t>(node_.get_dormant_count()) * kRefreshDelayPerDormantName;
+    full_refresh_time_ = now + static_cast<int64_t>(node_->get_dormant_count()) * kRefreshDelayPerDormantName;
     const ReceiverStatus status = get_transfer_statuses(now);
     status_file_.save_in_background(status, executors_.background);
     std::multiset<TransferSummary> states;
@@ -274,7 +293,7 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   bool has_active_transfer_changed(TimePoint now) const {
-    return std::ranges::any_of(node_.get_active_snapshots(now), [&](const TransferSnapshot& snapshot) {
+    return std::ranges::any_of(node_->get_active_snapshots(now), [&](const TransferSnapshot& snapshot) {
       return !transfer_states_.contains(summarize_transfer(convert_snapshot(snapshot)));
     });
   }
@@ -283,7 +302,7 @@ class Receiver::Implementation final : private PacketSink {
     ReceiverStatus status{.name = options_.name, .running = true, .failed_hooks = hook_runner_.get_failed_hooks()};
     status.rehashing = disk_store_.is_rehashing();
     status.audit = audit_.get_status();
-    for (const TransferSnapshot& snapshot : node_.get_snapshots(now)) {
+    for (const TransferSnapshot& snapshot : node_->get_snapshots(now)) {
       status.transfers.push_back(convert_snapshot(snapshot));
     }
     return status;
@@ -295,8 +314,9 @@ class Receiver::Implementation final : private PacketSink {
       ReceiverStatus status = get_transfer_statuses(now);
       status.warnings = runtime_.get_warnings(now);
       std::ranges::copy(disk_store_.list_warnings(), std::back_inserter(status.warnings));
+      std::ranges::copy(node_->list_warnings(), std::back_inserter(status.warnings));
       status.counters = runtime_.get_counters();
-      for (const WithdrawalNotice& notice : node_.list_withdrawal_notices()) {
+      for (const WithdrawalNotice& notice : node_->list_withdrawal_notices()) {
         status.withdrawal_ejections.push_back(
             {notice.dataset, notice.get_operation(), notice.label, std::string(to_string(notice.reason))});
       }
@@ -308,7 +328,7 @@ class Receiver::Implementation final : private PacketSink {
     };
     const auto handle_file_check = [this](const ControlRequest&, const ControlResponder& respond) {
       disk_store_.check_files();
-      node_.apply_desired_states();
+      node_->apply_desired_states();
       respond(kEmptyControlReply);
     };
     return {{"status", handle_status}, {"check_damage", handle_damage_check}, {"check_files", handle_file_check}};
@@ -316,7 +336,7 @@ class Receiver::Implementation final : private PacketSink {
 
   DoctorResponder::Inputs create_doctor_inputs() {
     const auto may_join_group = [this](TimePoint now) {
-      return std::ranges::none_of(node_.get_snapshots(now), &TransferSnapshot::is_lagging);
+      return std::ranges::none_of(node_->get_snapshots(now), &TransferSnapshot::is_lagging);
     };
     return {options_.name,
             get_software_version(),
@@ -328,7 +348,7 @@ class Receiver::Implementation final : private PacketSink {
   }
 
   void start_disk_measurement(TimePoint now, const DoctorResponder::DiskCallback& callback) {
-    const bool tests_writes = std::ranges::none_of(node_.get_snapshots(now), is_receiving);
+    const bool tests_writes = std::ranges::none_of(node_->get_snapshots(now), is_receiving);
     const auto result = std::make_shared<DiskMeasurement>();
     executors_.background.submit(
         [=, this] { *result = measure_disk(get_posix_file_system(), options_.data_directory, tests_writes); },
@@ -350,7 +370,7 @@ class Receiver::Implementation final : private PacketSink {
 
   const bool is_named_after_host_;
   const ReceiverOptions options_;
-  const std::vector<ReceiverKey> keys_;
+  const ReceiverKeys keys_;  ///< Those at the start.
   const std::shared_ptr<const Identity> identity_;
   StopEvent stop_event_;
   ReloadEvent reload_event_;
@@ -370,7 +390,9 @@ class Receiver::Implementation final : private PacketSink {
                                  options_.data_directory};
   PeriodicAudit audit_{runtime_.get_loop(), options_, load_audit_status(options_.data_directory),
                        std::bind_front(&Implementation::handle_damage_report, this)};
-  ReceiverNode node_;  ///< Constructed last, because it submits the first jobs.
+  std::optional<FollowerSetup> follower_setup_;
+  std::unique_ptr<ResidentNode> node_;  ///< Constructed after the stores, because it submits the first jobs.
+  FollowerServer follower_server_;
   IntervalTimer refresh_timer_{kRefreshInterval};
   IntervalTimer idle_refresh_timer_{kIdleRefreshInterval};
   IntervalTimer damage_check_timer_{kDamageCheckInterval};
