@@ -26,9 +26,11 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
   const bool has_lower_offset = std::min(route.position, route.limited_offset.value_or(kMaxOffset)) +
                                     context_.layout.get_run_size() * context_.layout.get_stripe_count() <
                                 needed_offset_;
-  // A single stripe's behind_end follows its parent, and not this member.
+  // A node that has been behind must catch up further, or its former children would return and leave in turns.
+  const Offset level_end = candidate->is_behind ? demand_.overdue_end : demand_.behind_end;
+  // A single stripe's level_end follows its parent, and not this member.
   const bool has_lower_position =
-      route.position < demand_.behind_end && (context_.layout.get_stripe_count() > 1 || has_lower_offset);
+      route.position < level_end && (context_.layout.get_stripe_count() > 1 || has_lower_offset);
   // A limited node whose own supplier is as near can be passed without a second copy across a link.
   const bool can_be_passed = route.parent && compute_distance(context_, *route.parent) <= candidate->get_distance();
   candidate->is_behind = has_lower_position || (route.limited_offset && (has_lower_offset || can_be_passed)) ||

@@ -37,9 +37,6 @@ constexpr double kMinPolicedLoss = 0.06;
 constexpr Duration kHorizon = 2500ms;
 constexpr uint64_t kMinHorizonSize = kMiB * 9 / 4;
 
-/// See LaneDemand::is_held_back.
-constexpr double kHeldBackShare = 2.0 / 3;
-
 constexpr std::array<Offset, kMaxStripeCount> kNoAwaitedEnds{};
 
 uint64_t compute_cycle_size(const StripeLayout& layout) { return layout.get_run_size() * layout.get_stripe_count(); }
@@ -220,8 +217,6 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   // Storage writes frames in the order of their arrival, so those beyond a gap would delay the prefix.
   if (status.backlog_size > window_.get_size() / 4)
     horizon = std::min(horizon, missing_.find_first({get_live_window().begin, kMaxOffset}).begin + kMinHorizonSize);
-  const bool is_held_back = unicast_rate_ < peak_unicast_rate_ * kHeldBackShare ||
-                            peak_unicast_rate_ < std::max(max_unicast_rate_, context_.sender.rate) * kHeldBackShare;
   CursorDemand live{.window = status.is_open && !status.is_publishable ? get_live_window() : Range{},
                     .horizon = horizon,
                     .known_end = get_known_end(timer.now),
@@ -232,7 +227,7 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
                     .max_site_rate = announcement.max_site_rate < kUnlimitedRate
                                          ? subtract_rate(announcement.max_site_rate * payload_share, site_group_rate)
                                          : kUnlimitedRate,
-                    .is_held_back = is_held_back,
+                    .is_held_back = slowdown_.is_held_back(),
                     .is_backlogged = status.backlog_size > window_.get_size() / 8};
   CursorDemand backfill = live;
   backfill.window = window_.get_backfill_window();
@@ -462,7 +457,7 @@ void PullFetcher::sample_progress(TimePoint now) {
   capacity_.update(progress_, sample);
   const Rate unicast_rate = Rate::from_bytes(std::exchange(unicast_size_, 0), sample.interval);
   unicast_rate_ = update_average(unicast_rate_, unicast_rate, sample.interval, kOverdueDelay);
-  max_unicast_rate_ = std::max(unicast_rate_, update_average(max_unicast_rate_, unicast_rate_, sample.interval, 1min));
+  slowdown_.add_sample(unicast_rate, context_.sender.rate, sample.interval);
   peak_unicast_rate_ =
       std::max(unicast_rate_, update_average(peak_unicast_rate_, unicast_rate_, sample.interval, kHorizon));
   backlog_.update(status.backlog_size > window_.get_size() / 2, now);

@@ -4,6 +4,7 @@
 #include "protocol/pull/loss_frontier.h"
 #include "protocol/pull/neighbour_survey.h"
 #include "protocol/pull/puller.h"
+#include "protocol/pull/slowdown_detector.h"
 #include "protocol/receiver/group_listener.h"
 #include "protocol/receiver/progress_monitor.h"
 #include "protocol/receiver/receive_window.h"
@@ -94,6 +95,7 @@ class PullFetcher {
   ReceiveWindow window_;
   ProgressMonitor progress_;
   HostCapacity capacity_;
+  SlowdownDetector slowdown_;
   MissingBytes missing_;
   LossFrontier losses_;
   std::optional<NeighbourSurvey> survey_;  ///< Unset without --min-rate.
@@ -120,7 +122,6 @@ class PullFetcher {
   uint64_t unicast_size_ = 0;  ///< The part of arrived_size_ that was pulled.
   Rate unicast_rate_;
   Rate peak_unicast_rate_;  ///< Of the last seconds.
-  Rate max_unicast_rate_;   ///< Of the last minute.
   uint64_t fetched_byte_count_ = 0;
 };
 
