@@ -12,6 +12,9 @@ namespace treecast {
 class Credit {
  public:
   uint64_t get_size() const { return size_; }
+  /// Requests go out in groups of this size, so that their cost follows the bytes at any rate. The last request of a
+  /// group may exceed the credit, so none is larger.
+  uint64_t get_group_size() const { return size_ / 3; }
 
   void record_delivery(uint64_t size, Duration round_trip_time, TimePoint now) {
     const Duration period = round_trip_time + kSchedulingDelay;

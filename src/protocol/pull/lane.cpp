@@ -49,8 +49,8 @@ void Lane::handle_delivery(MemberIndex node, Range range, Offset held_end, TimeP
   candidate->credit.record_delivery(range.size(), candidate->peer.get_round_trip_time(), now);
   const bool continues_held = candidate->held.begin <= range.begin && range.begin <= candidate->held.end;
   candidate->held = {continues_held ? candidate->held.begin : range.begin, held_end};
-  // Requests go out in groups, so that their cost follows the bytes at any rate.
-  is_blocked_ &= candidate->requested.count_values() > candidate->credit.get_size() * 2 / 3;
+  is_blocked_ &=
+      candidate->requested.count_values() + candidate->credit.get_group_size() > candidate->credit.get_size();
 }
 
 void Lane::handle_refusal(MemberIndex node, Range range) {
@@ -233,7 +233,7 @@ std::optional<Lane::Assignment> Lane::find_assignment(TimePoint now) {
   Candidate* const supplier = select_supplier(range, now);
   is_blocked_ = supplier == nullptr;
   if (is_blocked_) return std::nullopt;
-  range.end = std::min(range.end, range.begin + supplier->credit.get_size());
+  range.end = std::min(range.end, range.begin + supplier->credit.get_group_size());
   if (supplier != router_.get_parent() && supplier->held.contains(range.begin))
     range.end = std::min(range.end, supplier->held.end);
   return Assignment{supplier, range};
