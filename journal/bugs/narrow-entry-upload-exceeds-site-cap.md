@@ -1,6 +1,6 @@
 # With `--stripes 1`, a site takes up to 3.5 times `--max-site-rate` if its entry has a narrow link
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the fixes tester, a model
 - **Symptom:** By relay and without loss, the upload of the entry of a remote site of eight was limited to 500 kbit/s, under a cap of 4 Mbit/s. The
   site's link then carried 1.8 to 2.5 times the cap for most of 30 s. With 1 Mbit/s and a short queue it reached 3.5 times, and with a narrow link
@@ -13,5 +13,5 @@
   runs, and a returning rack stalled the others for up to 17 s in the simulator, so it was undone. It did lower a late site's input with a single
   stripe, which is 1.9 times the log in the simulator, to 1.1 times. A bypassed entry could fetch from the member that has replaced it, or the members that cross could divide the share.
 - **Cost:** None
-- **Test:** `tests/process/test_site_cap_with_single_stripe.py::test_site_cap_holds_if_the_entry_has_a_narrow_upload`, an expected failure that is not
-  strict. It showed in 10 of 10 runs. Without the narrow upload, the link carries 0.94 to 1.01 times the cap.
+- **Test:** `tests/process/test_site_cap_with_single_stripe.py::test_site_cap_holds_if_the_entry_has_a_narrow_upload`.
+  The above describes the push engine, on which it failed in 10 of 10 runs. With the pull engine it passed 10 of 10.

@@ -1,6 +1,6 @@
 # On an overloaded host with several receivers, a member's confirmed offset can stand still for over 10 s
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that ran the simulator on release 0.2.0; shown again by the rate fixer, a model
 - **Symptom:** In the simulated case `shared-hosts-group`, five receivers share one core, and three hosts also pause and run at 65% speed. Two seeds stalled for 12.3 and 14.3 s.
   Nobody was ejected. The member that was examined was on such a host, and kept receiving live data.
@@ -10,4 +10,5 @@
   Preferring a parent on another host was built and not adopted. With it, five seeds stalled for 2.3 to 7.1 s and one still for 12.9 s, and four verdicts came 7% later.
   [Earlier changes](../capacity-limit.md) halved the stall.
 - **Cost:** None
-- **Test:** `tests/process/test_simulated_congestion.py::test_members_of_an_overloaded_host_keep_confirming_data`
+- **Test:** `tests/process/test_simulated_congestion.py::test_members_of_an_overloaded_host_keep_confirming_data`.
+  The above describes the push engine. With the pull engine, ten seeds stall for at most 3.7 s.

@@ -2,7 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from known_bugs import expect_bug, mark_open_bug
 from support import start_slow_push
 from test_partial_partitions import MAX_STALL_S, measure_longest_stall, partition_hosts
 
@@ -10,7 +9,6 @@ from tools.testbed.layout import SENDER_NAME
 from tools.testbed.spec import DataPath
 
 
-@mark_open_bug("partitioned-hosts-stall-capped-site", strict=False)
 def test_capped_site_continues_after_most_hosts_of_its_rack_lose_their_path_to_the_other_site(start_cluster):
     cluster = start_cluster(32, data_path=DataPath.NAMESPACE_RELAY, site_count=2, rack_size=16)
     local_names = [SENDER_NAME, *(receiver.name for receiver in cluster.receivers[::2])]
@@ -21,5 +19,4 @@ def test_capped_site_continues_after_most_hosts_of_its_rack_lose_their_path_to_t
 
     with ThreadPoolExecutor(2) as pool:
         stalls_s = list(pool.map(lambda receiver: measure_longest_stall(receiver, 30), remote_receivers[14:]))
-    with expect_bug():
-        assert max(stalls_s) <= MAX_STALL_S
+    assert max(stalls_s) <= MAX_STALL_S

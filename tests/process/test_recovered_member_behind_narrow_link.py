@@ -3,7 +3,6 @@
 import time
 
 import pytest
-from known_bugs import expect_bug, mark_open_bug
 from simulator_support import simulate_transfer
 from support import start_slow_push
 from test_small_rack_link import get_ejection_reasons
@@ -14,8 +13,6 @@ FAULT_DURATION_S = 6  # Shorter than the default --rate-window.
 OBSERVATION_DURATION_S = 18
 
 
-# Not strict, because about one run in ten shows the bug.
-@mark_open_bug("recovered-member-ejected-without-retry", strict=False)
 def test_push_keeps_a_member_whose_own_link_was_briefly_narrow_behind_a_narrow_rack_link(start_cluster):
     cluster = start_cluster(18, data_path=DataPath.RELAY, rack_size=6)
     member_link = f"receiver.{cluster.receivers[14].name}"
@@ -28,8 +25,7 @@ def test_push_keeps_a_member_whose_own_link_was_briefly_narrow_behind_a_narrow_r
     time.sleep(OBSERVATION_DURATION_S)
 
     ejection_reasons = get_ejection_reasons(sender)
-    with expect_bug():
-        assert ejection_reasons == {}
+    assert ejection_reasons == {}
 
 
 @pytest.mark.parametrize("is_link_restored", [True, False], ids=["restored_link", "narrow_link"])

@@ -12,16 +12,16 @@ SCENARIOS_IN_EVERY_VARIANT = {"uneven-directory", "head-crash", "random-faults",
 
 
 def list_variants():
-    """Every scenario runs on one group path and one relay path; some also on the others and on the classic tree.
+    """Every scenario runs on one group path and both relay paths; some also on IP multicast and the classic tree.
 
     Unicast uses datagram connections in the fan-out layer, and TCP between namespaces.
     """
     for name, scenario in SCENARIOS.items():
         marks = [pytest.mark.slow] if name == "month" else []
-        main_paths = dict.fromkeys([scenario.data_paths[0], scenario.data_paths[-1]])
+        main_paths = dict.fromkeys([*scenario.data_paths[:2], scenario.data_paths[-1]])
         yield from (pytest.param(name, data_path, "striped", marks=marks) for data_path in main_paths)
         if name in SCENARIOS_IN_EVERY_VARIANT:
-            yield from ((name, data_path, "striped") for data_path in scenario.data_paths[1:-1])
+            yield from ((name, data_path, "striped") for data_path in scenario.data_paths[2:-1])
             yield from ((name, data_path, "classic") for data_path in (DataPath.FANOUT, DataPath.RELAY))
 
 

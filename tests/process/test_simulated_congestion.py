@@ -97,13 +97,11 @@ def test_push_reaches_a_site_with_a_round_trip_of_two_seconds():
 
 
 @pytest.mark.slow
-@mark_open_bug("overloaded-host-stalls-backfill", strict=False)
 def test_members_of_an_overloaded_host_keep_confirming_data():
     command = [get_simulator_path(), "score", "--case", "shared-hosts-group", "--seed", "4"]
     output = subprocess.check_output(command, text=True)
     result, _ = json.JSONDecoder().raw_decode(output, output.index("{"))
-    with expect_bug():
-        assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
+    assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
 
 
 def test_one_busy_host_does_not_slow_the_group():

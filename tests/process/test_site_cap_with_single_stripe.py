@@ -2,7 +2,6 @@
 
 import time
 
-from known_bugs import expect_bug, mark_open_bug
 from support import start_slow_push
 
 from tools.testbed.fabrics import sum_counter
@@ -28,8 +27,6 @@ def measure_site_rate(cluster):
     return (end_bit_count - start_bit_count) / (end_time_s - start_time_s)
 
 
-# The members cross the site's link at times that depend on the machine's load.
-@mark_open_bug("narrow-entry-upload-exceeds-site-cap", strict=False)
 def test_site_cap_holds_if_the_entry_has_a_narrow_upload(start_cluster):
     cluster = start_cluster(16, data_path=DataPath.RELAY, site_count=2, rack_size=2)
     entry = cluster.receivers[1]  # The first member of the second site.
@@ -39,5 +36,4 @@ def test_site_cap_holds_if_the_entry_has_a_narrow_upload(start_cluster):
 
     for _ in range(WINDOW_COUNT):
         cap_factor = measure_site_rate(cluster) / SITE_CAP_BITS_PER_S
-        with expect_bug():
-            assert cap_factor <= MAX_FAILOVER_FACTOR
+        assert cap_factor <= MAX_FAILOVER_FACTOR
