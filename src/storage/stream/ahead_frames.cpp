@@ -1,53 +1,96 @@
 #include "storage/stream/ahead_frames.h"
 
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "storage/log/trailer.h"
+
 namespace treecast {
 namespace {
 
-/// Bounds the descriptors, and makes the space of the erased bytes of one file a small share of the span.
-constexpr uint64_t kMaxFileCount = 32;
+constexpr std::string_view kFileNamePrefix = "ahead.";
 
 }  // namespace
 
-AheadFrames::AheadFrames(FileSystem& file_system, Path temporary_path, uint64_t max_span)
-    : file_system_(file_system), temporary_path_(std::move(temporary_path)), file_size_(max_span / kMaxFileCount + 1) {}
-
-void AheadFrames::write(Offset offset, std::span<const ByteView> pieces) {
+void AheadFrames::clear() {
+  open_file_.reset();
+  open_run_ = nullptr;
   const std::lock_guard lock(mutex_);
-  for (ByteView piece : pieces) {
-    while (!piece.empty()) {
-      std::unique_ptr<File>& file = files_[offset / file_size_];
-      if (!file) {
-        file = file_system_.open_file(temporary_path_, OpenMode::kWritePrivate);
-        file_system_.remove(temporary_path_);
-      }
-      const size_t size = std::min<uint64_t>(piece.size(), file_size_ - offset % file_size_);
-      file->write(offset % file_size_, piece.first(size));
-      stored_.insert({offset, offset + size});
-      offset += size;
-      piece = piece.subspan(size);
-    }
+  runs_.clear();
+  const Path& directory = spool_.get_files().get_directory();
+  for (const std::string& name : file_system_.list_directory(directory)) {
+    if (name.starts_with(kFileNamePrefix)) file_system_.remove(directory / name);
   }
+}
+
+void AheadFrames::write(const FrameHeader& first, const FrameHeader& last, std::span<const ByteView> pieces) {
+  const auto next = runs_.lower_bound(first.log_offset);
+  const Run* previous = next == runs_.begin() ? nullptr : &std::prev(next)->second;
+  const bool is_continuation = previous && previous->last_header.get_log_end() == first.log_offset &&
+                               compute_chained_checksum(previous->last_header) == first.previous_checksum;
+  const bool starts_segment =
+      is_continuation && spool_.is_segment_boundary(previous->last_header.log_offset, first.log_offset);
+  Run run = is_continuation && !starts_segment ? *previous : Run{get_begin_position(first), {}, starts_segment};
+  run.last_header = last;
+  if (!open_run_ || open_run_->begin != run.begin) {
+    close_file();
+    open_file_ = file_system_.open_file(get_path(run), OpenMode::kWrite);
+  }
+  write_uncached(*open_file_, first.log_offset - run.begin.log_offset, pieces);
+  const std::lock_guard lock(mutex_);
+  open_run_ = &(runs_[run.begin.log_offset] = run);
+}
+
+// Only the descriptor that wrote is sure to report a failed write-back. Other runs are verified when they are copied.
+void AheadFrames::close_file() {
+  const Run* const run = std::exchange(open_run_, nullptr);
+  if (run && run->starts_segment) open_file_->sync();
+  open_file_.reset();
 }
 
 RangeSet AheadFrames::read(Offset offset, MutableByteView output) const {
   const Range requested{offset, offset + output.size()};
   RangeSet missing{requested};
   const std::lock_guard lock(mutex_);
-  for (Range part = stored_.find_first_overlap(requested); !part.empty();
-       part = stored_.find_first_overlap({part.end, requested.end})) {
-    const uint64_t index = part.begin / file_size_;
-    part.end = std::min(part.end, (index + 1) * file_size_);
-    const size_t size =
-        files_.at(index)->read(part.begin % file_size_, output.subspan(part.begin - offset, part.size()));
+  auto entry = runs_.upper_bound(offset);
+  if (entry != runs_.begin()) --entry;
+  for (; entry != runs_.end() && entry->first < requested.end; ++entry) {
+    const auto& [begin, run] = *entry;
+    const Range part = requested.intersect({begin, run.last_header.get_log_end()});
+    if (part.empty()) continue;
+    const size_t size = file_system_.open_file(get_path(run), OpenMode::kRead)
+                            ->read(part.begin - begin, output.subspan(part.begin - offset, part.size()));
     missing.erase({part.begin, part.begin + size});
   }
   return missing;
 }
 
-void AheadFrames::erase_below(Offset offset) {
+std::optional<FrameHeader> AheadFrames::move_segment_to_spool() {
+  const auto entry = runs_.find(spool_.get_end());
+  if (entry == runs_.end() || !entry->second.starts_segment || !spool_.needs_segment(entry->second.begin))
+    return std::nullopt;
+  const Run& run = entry->second;
+  if (open_run_ == &run) close_file();
   const std::lock_guard lock(mutex_);
-  stored_.erase({0, offset});
-  files_.erase(files_.begin(), stored_.empty() ? files_.end() : files_.lower_bound(offset / file_size_));
+  spool_.adopt_segment(get_path(run), run.begin, run.last_header.get_log_end());
+  return std::move(runs_.extract(entry).mapped().last_header);
+}
+
+void AheadFrames::erase_below(Offset offset) {
+  while (!runs_.empty() && runs_.begin()->second.last_header.get_log_end() <= offset) {
+    const Run& run = runs_.begin()->second;
+    if (open_run_ == &run) close_file();
+    const std::lock_guard lock(mutex_);
+    file_system_.remove(get_path(run));
+    runs_.erase(runs_.begin());
+  }
+}
+
+Path AheadFrames::get_path(const Run& run) const {
+  const SpoolFiles& files = spool_.get_files();
+  return files.get_directory() /
+         fmt::format("{}{:016x}.{:016x}", kFileNamePrefix, files.get_transfer_id(), run.begin.log_offset);
 }
 
 }  // namespace treecast

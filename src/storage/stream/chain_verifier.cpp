@@ -15,6 +15,10 @@ void ChainVerifier::verify_frame(const Spool& spool, const FrameHeader& header) 
                     "from a backup; start a new stream",
                     header.content_offset));
   }
+  advance_past(header);
+}
+
+void ChainVerifier::advance_past(const FrameHeader& header) {
   end_ = header.get_log_end();
   checksum_ = compute_chained_checksum(header);
 }

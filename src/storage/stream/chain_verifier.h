@@ -11,6 +11,8 @@ class ChainVerifier {
   /// `header` has a valid signature. Throws VersionConflictError if it follows other frames than those in `spool`.
   /// Reads the spool unless the previous call passed the preceding frame; passes if that frame is damaged.
   void verify_frame(const Spool& spool, const FrameHeader& header);
+  /// Continues after `header`, whose chain the caller has verified.
+  void advance_past(const FrameHeader& header);
 
  private:
   Offset end_ = 0;

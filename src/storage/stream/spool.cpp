@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/buffer_pool.h"
+#include "base/check.h"
 #include "storage/fs/io_error.h"
 #include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"
@@ -25,6 +26,10 @@ constexpr uint64_t kAlignedBufferSize = 2 * kHugePageSize;
 bool is_forced_boundary(Offset offset) { return (offset * 0x9e3779b97f4a7c15) >> 53 == 0; }
 
 }  // namespace
+
+void write_uncached(File& file, uint64_t offset, std::span<const ByteView> pieces) {
+  file.write_uncached(offset, pieces, allocate_buffer(kAlignedBufferSize).bytes);
+}
 
 Spool::Spool(SpoolFiles files, Offset log_begin, Verifier verifier, uint64_t capacity, bool has_durable_synced_end)
     : files_(std::move(files)),
@@ -184,8 +189,19 @@ void Spool::truncate(Offset end) {
 bool Spool::needs_segment(LogPosition position) const {
   const Offset offset = position.log_offset;
   if (segments_.empty() || position < segments_.front()) return true;
-  if (offset < end_ || position == segments_.back()) return false;
-  return offset - segments_.back().log_offset >= segment_size_ || is_forced_boundary(offset);
+  return offset >= end_ && position != segments_.back() && is_segment_boundary(segments_.back().log_offset, offset);
+}
+
+// Independent of all earlier boundaries, so that AheadFrames can form segments beyond a gap.
+bool Spool::is_segment_boundary(Offset earlier_offset, Offset offset) const {
+  return earlier_offset / segment_size_ != offset / segment_size_ || is_forced_boundary(offset);
+}
+
+void Spool::adopt_segment(const Path& path, LogPosition begin, Offset end) {
+  TREECAST_CHECK(begin.log_offset == end_ && needs_segment(begin));
+  file_system_.rename(path, files_.get_segment_path(begin));
+  prepare_segment(begin);
+  end_ = end;
 }
 
 void Spool::prepare_segment(LogPosition position) {
@@ -231,7 +247,7 @@ void Spool::write_pieces(Offset offset, std::span<const ByteView> pieces, WriteM
   }
   const uint64_t file_offset = offset - segment.log_offset;
   if (mode == WriteMode::kUncached) {
-    open_file_->write_uncached(file_offset, pieces, allocate_buffer(kAlignedBufferSize).bytes);
+    write_uncached(*open_file_, file_offset, pieces);
   } else {
     // One write lets the kernel use large folios, and wakes a reader once.
     open_file_->write(file_offset, pieces.size() == 1 ? pieces.front() : join_pieces(pieces).bytes);

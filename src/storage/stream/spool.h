@@ -8,6 +8,9 @@
 
 namespace treecast {
 
+/// Calls File::write_uncached() with a buffer from the pool.
+void write_uncached(File& file, uint64_t offset, std::span<const ByteView> pieces);
+
 /// A stream's log on disk, at the sender or a receiver: segment files of whole frames.
 ///
 /// Functions block and throw Error. One thread makes the changes; sync(), read() and verify_segment() may run on
@@ -40,11 +43,15 @@ class Spool {
   /// True if a reader is in one of the last two segments, and will therefore soon read new frames.
   bool has_live_reader() const;
 
+  /// True if a frame at `offset` belongs to a later segment than the one at `earlier_offset`, with no boundary between.
+  bool is_segment_boundary(Offset earlier_offset, Offset offset) const;
   bool needs_segment(LogPosition position) const;
   /// Starts a new segment if the frame at `position` needs one, which lets the previous one be trimmed.
   void prepare_segment(LogPosition position);
   /// Appends the frames that start at `position`, or overwrites damaged ones.
   void write(LogPosition position, std::span<const ByteView> pieces, WriteMode mode = WriteMode::kCached);
+  /// Appends the synced file at `path`, which holds the frames from `begin` to `end`, as a new segment.
+  void adopt_segment(const Path& path, LogPosition begin, Offset end);
   /// Makes the written frames durable. `end` is at or below the end of those written before the call.
   void sync(LogPosition end);
   /// Returns the ranges that are not stored.

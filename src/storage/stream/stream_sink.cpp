@@ -6,6 +6,7 @@
 
 #include "storage/fs/bad_blocks.h"
 #include "storage/fs/file_operations.h"
+#include "storage/log/trailer.h"
 #include "storage/stream/segment_cursor.h"
 #include "storage/stream/stream_history.h"
 #include "storage/stream/unreadable_segments.h"
@@ -40,8 +41,7 @@ StreamSink::StreamSink(FileSystem& file_system, const Path& data_directory, cons
       is_public_(is_public),
       verifier_(verifier),
       spool_({file_system, get_spool_directory(data_directory, transfer.name), transfer.id}, transfer.log_begin,
-             verifier, capacity),
-      ahead_frames_(file_system, spool_.get_files().get_directory() / "ahead", capacity) {}
+             verifier, capacity) {}
 
 StoredLog StreamSink::open() {
   pending_.reset();
@@ -61,7 +61,7 @@ StoredLog StreamSink::open_spool() {
   set_directory_permissions(file_system_, spool_.get_files().get_directory(), is_public_ ? 0755 : 0750);
   spool_.get_files().create_mark_directory();
   record_history();
-  ahead_frames_.erase_below(kMaxOffset);
+  ahead_frames_.clear();
   const Path catch_up_path = spool_.get_files().get_catch_up_path();
   if (spool_.get_files().list_segments().empty()) file_system_.open_file(catch_up_path, OpenMode::kWrite);
   const bool is_catching_up = file_system_.get_status(catch_up_path).has_value();
@@ -248,42 +248,56 @@ LogPosition StreamSink::select_verification_begin() {
 FrameSink::WriteResult StreamSink::write(const FrameHeader& header, std::span<const ByteView> pieces,
                                          Offset release_offset) {
   spool_.raise_release_offset(release_offset);
-  if (header.log_offset != get_end() || spool_.needs_segment(get_begin_position(header))) flush();
-  if (header.log_offset > get_end()) return write_ahead(header, pieces, release_offset);
-  WriteResult result;
-  const bool is_append = header.log_offset == get_end();
-  if (is_append) {
-    spool_.prepare_segment(get_begin_position(header));
-    result = trim_to_capacity(header.get_log_end(), release_offset);
-  }
-  if (result.is_written) queue_write(header, pieces);
-  if (!is_append) flush();
+  if (!continues_pending_write(header)) flush();
+  const Offset begin = pending_ ? pending_->first_header.log_offset : header.log_offset;
+  const bool is_ahead = begin > spool_.get_end();
+  const bool is_overwrite = begin < spool_.get_end();
+  // The missing bytes count toward the capacity, so that they and the frame always fit the spool later.
+  if (is_ahead && header.get_log_end() - spool_.get_end() > get_spool_window()) return {.is_written = false};
+  if (header.log_offset == spool_.get_end()) spool_.prepare_segment(get_begin_position(header));
+  const WriteResult result = is_overwrite ? WriteResult{} : trim_to_capacity(header.get_log_end(), release_offset);
+  if (!result.is_written) return result;
+  if (!is_ahead) verify_chain(write_chain_, header);
+  if (!pending_) pending_ = {.first_header = header};
+  pending_->last_header = header;
+  pending_->pieces.insert(pending_->pieces.end(), pieces.begin(), pieces.end());
+  if (is_overwrite) flush();
   return result;
 }
 
-// The missing bytes count toward the capacity, so that they and the frame always fit the spool later.
-FrameSink::WriteResult StreamSink::write_ahead(const FrameHeader& header, std::span<const ByteView> pieces,
-                                               Offset release_offset) {
-  if (header.get_log_end() - spool_.get_end() > get_spool_window()) return {.is_written = false};
-  const WriteResult result = trim_to_capacity(header.get_log_end(), release_offset);
-  if (result.is_written) ahead_frames_.write(header.log_offset, pieces);
-  return result;
+bool StreamSink::continues_pending_write(const FrameHeader& header) const {
+  return pending_ && header.log_offset == pending_->last_header.get_log_end() &&
+         header.previous_checksum == compute_chained_checksum(pending_->last_header) &&
+         !spool_.is_segment_boundary(pending_->last_header.log_offset, header.log_offset);
+}
+
+void StreamSink::flush() {
+  const std::optional<PendingWrite> pending = std::exchange(pending_, std::nullopt);
+  if (!pending) return;
+  if (pending->first_header.log_offset <= spool_.get_end()) return write_to_spool(*pending);
+  ahead_frames_.write(pending->first_header, pending->last_header, pending->pieces);
 }
 
 void StreamSink::commit(const FrameHeader& header, ByteView /*section*/) {
-  if (header.log_offset == spool_.get_end()) {
-    // The file was never synced, so a failed write-back would have gone unnoticed.
-    Bytes frame(header.get_log_end() - header.log_offset);
-    if (!ahead_frames_.read(header.log_offset, frame).empty() ||
-        verify_frame_header(frame, transfer_.id, header.log_offset, verifier_) != header ||
-        !verify_frame_payload(header, ByteView(frame).subspan(header.get_header_size()))) {
-      throw Error(fmt::format("cannot read back the frame at log offset {}", header.log_offset));
-    }
-    queue_write(header, std::array{ByteView(frame)});
-    flush();
-  }
+  if (header.log_offset == spool_.get_end()) append_ahead_frames(header);
   ahead_frames_.erase_below(header.get_log_end());
   verify_chain(commit_chain_, header);
+}
+
+void StreamSink::append_ahead_frames(const FrameHeader& header) {
+  verify_chain(write_chain_, header);
+  if (const std::optional<FrameHeader> last_header = ahead_frames_.move_segment_to_spool()) {
+    write_chain_.advance_past(*last_header);
+    return record_last_frame(*last_header);
+  }
+  // The file was never synced, so a failed write-back would have gone unnoticed.
+  const Buffer frame = allocate_buffer(header.get_log_end() - header.log_offset);
+  if (!ahead_frames_.read(header.log_offset, frame.bytes).empty() ||
+      verify_frame_header(frame.bytes, transfer_.id, header.log_offset, verifier_) != header ||
+      !verify_frame_payload(header, frame.bytes.subspan(header.get_header_size()))) {
+    throw Error(fmt::format("cannot read back the frame at log offset {}", header.log_offset));
+  }
+  write_to_spool({header, header, {frame.bytes}});
 }
 
 // The check may read an earlier segment, which no re-verification covers.
@@ -295,23 +309,15 @@ void StreamSink::verify_chain(ChainVerifier& chain, const FrameHeader& header) t
   throw;
 }
 
-void StreamSink::queue_write(const FrameHeader& header, std::span<const ByteView> pieces) {
-  verify_chain(write_chain_, header);
-  if (!pending_) pending_ = {.begin = get_begin_position(header)};
-  pending_->last_header = header;
-  pending_->pieces.insert(pending_->pieces.end(), pieces.begin(), pieces.end());
-}
-
 // The page cache serves only readers; neighbours are served from the replica's window. See journal/stream-costs.md.
-void StreamSink::flush() {
-  if (!pending_) return;
-  const PendingWrite pending = *std::exchange(pending_, std::nullopt);
-  const FrameHeader& header = pending.last_header;
+void StreamSink::write_to_spool(const PendingWrite& frames) {
+  const FrameHeader& header = frames.last_header;
   try {
     spool_.evict_cache();
     has_live_reader_ = spool_.has_live_reader();
     const bool is_cached = has_live_reader_ || header.log_offset < spool_.get_end();
-    spool_.write(pending.begin, pending.pieces, is_cached ? Spool::WriteMode::kCached : Spool::WriteMode::kUncached);
+    spool_.write(get_begin_position(frames.first_header), frames.pieces,
+                 is_cached ? Spool::WriteMode::kCached : Spool::WriteMode::kUncached);
   } catch (const IoError& error) {
     const LogPosition segment = spool_.find_segment(header.log_offset).first;
     const Range range{0, header.get_log_end() - segment.log_offset};
@@ -319,6 +325,10 @@ void StreamSink::flush() {
     if (has_bad_block_) throw StoredDataChangedError(error);
     throw;
   }
+  record_last_frame(header);
+}
+
+void StreamSink::record_last_frame(const FrameHeader& header) {
   const std::lock_guard lock(mutex_);
   if (header.log_offset < last_frame_.begin) return;
   last_frame_ = {header.log_offset, header.get_log_end()};

@@ -49,20 +49,21 @@ class StreamSink final : public FrameSink {
     uint64_t durable_run_id = 0;
   };
 
-  /// Consecutive frames of one segment, which share a write.
+  /// Chained frames of one segment, which share a write.
   struct PendingWrite {
-    LogPosition begin;
+    FrameHeader first_header;
     FrameHeader last_header;
     Pieces pieces;
   };
 
   StoredLog open_spool();
-  Offset get_end() const { return pending_ ? pending_->last_header.get_log_end() : spool_.get_end(); }
+  bool continues_pending_write(const FrameHeader& header) const;
+  /// Stores the frame at the spool's end, and perhaps later ones, from ahead_frames_.
+  void append_ahead_frames(const FrameHeader& header);
+  void record_last_frame(const FrameHeader& header);
   void apply_skip(const SkipRequest& skip);
-  WriteResult write_ahead(const FrameHeader& header, std::span<const ByteView> pieces, Offset release_offset);
   void verify_chain(ChainVerifier& chain, const FrameHeader& header);
-  /// The frame follows those of pending_, if there are any.
-  void queue_write(const FrameHeader& header, std::span<const ByteView> pieces);
+  void write_to_spool(const PendingWrite& frames);
   RangeSet read_stored(Offset offset, MutableByteView output, OpenMode mode) const;
   /// Trims until the log up to `end` fits, or reports why it does not.
   WriteResult trim_to_capacity(Offset end, Offset release_offset);
@@ -86,7 +87,7 @@ class StreamSink final : public FrameSink {
   const bool is_public_;
   const Verifier verifier_;
   Spool spool_;
-  AheadFrames ahead_frames_;
+  AheadFrames ahead_frames_{spool_};
   std::optional<PendingWrite> pending_;
   std::atomic<bool> has_live_reader_ = false;  ///< At the latest write.
   ChainVerifier write_chain_;                  ///< Readers see a frame as soon as it is written, before its commit.
