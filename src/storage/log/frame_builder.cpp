@@ -34,25 +34,30 @@ Bytes FrameBuilder::build_frames(FrameKind kind, ByteView payload, LogPosition& 
   Bytes frames;
   const size_t max_header_size = get_max_chained_frame_size() - max_payload_size;
   frames.reserve(payload.size() + (payload.size() / max_payload_size + 1) * max_header_size);
-  const bool is_stream_content = checksum && kind == FrameKind::kContent;
   while (!payload.empty()) {
     const ByteView part = payload.first(std::min<size_t>(payload.size(), max_payload_size));
     payload = payload.subspan(part.size());
-    const size_t chunk_count = is_stream_content ? select_stream_chunk_count(part.size()) : 1;
-    const FrameHeader header{.kind = kind,
-                             .is_section_end = kind != FrameKind::kContent && payload.empty(),
-                             .log_offset = position.log_offset,
-                             .content_offset = position.content_offset,
-                             .chunks = build_chunks(part, chunk_count),
-                             .previous_checksum = checksum ? std::optional(*checksum) : std::nullopt,
-                             .run_id = checksum ? run_id : 0};
-    if (checksum) *checksum = extend_checksum(*checksum, header);
-    const Bytes header_bytes = sign_frame_header(header, transfer_id, signer);
-    frames.insert(frames.end(), header_bytes.begin(), header_bytes.end());
+    const Bytes header = build_header(kind, part, payload.empty(), position, checksum);
+    frames.insert(frames.end(), header.begin(), header.end());
     frames.insert(frames.end(), part.begin(), part.end());
-    position = get_end_position(header);
   }
   return frames;
+}
+
+Bytes FrameBuilder::build_header(FrameKind kind, ByteView payload, bool is_last, LogPosition& position,
+                                 Digest* checksum) const {
+  const bool is_stream_content = checksum && kind == FrameKind::kContent;
+  const size_t chunk_count = is_stream_content ? select_stream_chunk_count(payload.size()) : 1;
+  const FrameHeader header{.kind = kind,
+                           .is_section_end = kind != FrameKind::kContent && is_last,
+                           .log_offset = position.log_offset,
+                           .content_offset = position.content_offset,
+                           .chunks = build_chunks(payload, chunk_count),
+                           .previous_checksum = checksum ? std::optional(*checksum) : std::nullopt,
+                           .run_id = checksum ? run_id : 0};
+  if (checksum) *checksum = extend_checksum(*checksum, header);
+  position = get_end_position(header);
+  return sign_frame_header(header, transfer_id, signer);
 }
 
 }  // namespace treecast

@@ -37,6 +37,8 @@ struct FrameBuilder {
   /// Returns the log bytes that start at `position` and carry `payload`, which is a whole section unless `kind` is
   /// kContent. Advances `position` past them. If `checksum` is not null, the frames are chained to it, and extend it.
   Bytes build_frames(FrameKind kind, ByteView payload, LogPosition& position, Digest* checksum = nullptr) const;
+  /// Returns only the header of one such frame. `is_last` tells whether `payload` is the last part of its section.
+  Bytes build_header(FrameKind kind, ByteView payload, bool is_last, LogPosition& position, Digest* checksum) const;
   uint64_t get_max_chained_frame_size() const;
 };
 

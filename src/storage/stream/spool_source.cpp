@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "storage/fs/pieces.h"
 #include "storage/log/trailer.h"
 #include "storage/stream/input_overlap.h"
 #include "storage/stream/segment_cursor.h"
@@ -157,9 +158,10 @@ size_t SpoolSource::append(ByteView input) {
   }
   if (status_.error) return overlap_size;
 
-  const size_t size = std::min<uint64_t>({input.size(), Range{get_unreleased_size(), buffer_size_}.size(),
-                                          kMaxPendingFrameCount * builder_.max_payload_size - pending_input_.size()});
-  pending_input_.insert(pending_input_.end(), input.begin(), input.begin() + static_cast<ptrdiff_t>(size));
+  const size_t size =
+      std::min<uint64_t>({input.size(), Range{get_unreleased_size(), buffer_size_}.size(),
+                          kMaxPendingFrameCount * builder_.max_payload_size - pending_input_.get_size()});
+  pending_input_.append(input.first(size));
   input_offset_ += size;
   update_buffer_usage();
   return overlap_size + size;
@@ -190,16 +192,16 @@ TimePoint SpoolSource::poll(TimePoint now) {
   if (has_stored_trailer_ && is_input_finished_) status_.final_digest = checksum_;
   const uint64_t untrimmed_size = release_offset_ - status_.release_offset;
   const TimePoint trim_deadline = untrimmed_size == 0 ? kInfiniteFuture : trim_time_ + kMinTrimInterval;
-  const bool is_small_commit = pending_input_.size() < get_unreleased_size() / kUnreleasedSizeDivisor;
+  const bool is_small_commit = pending_input_.get_size() < get_unreleased_size() / kUnreleasedSizeDivisor;
   const Duration commit_interval = is_small_commit ? kMaxCommitInterval : kMinCommitInterval;
-  const TimePoint commit_deadline = pending_input_.empty() ? kInfiniteFuture : commit_time_ + commit_interval;
+  const TimePoint commit_deadline = pending_input_.get_size() == 0 ? kInfiniteFuture : commit_time_ + commit_interval;
   const bool needs_trailer = is_input_finished_ && !status_.final_digest;
   if (now >= trim_deadline || untrimmed_size >= spool_->get_segment_size()) {
     trim_time_ = now;
     start_trim();
-  } else if (now >= commit_deadline || pending_input_.size() >= builder_.max_payload_size || needs_trailer) {
+  } else if (now >= commit_deadline || pending_input_.get_size() >= builder_.max_payload_size || needs_trailer) {
     commit_time_ = now;
-    start_commit();
+    start_commit(/*includes_partial_frame=*/now >= commit_deadline || needs_trailer);
   }
   return is_job_pending_ ? kInfiniteFuture : std::min(trim_deadline, commit_deadline);
 }
@@ -220,9 +222,9 @@ void SpoolSource::start_comparison() {
       });
 }
 
-void SpoolSource::start_commit() {
+void SpoolSource::start_commit(bool includes_partial_frame) {
   is_job_pending_ = true;
-  const auto commit = std::make_shared<Commit>(Commit{.content = std::exchange(pending_input_, {}),
+  const auto commit = std::make_shared<Commit>(Commit{.content = pending_input_.take_frames(includes_partial_frame),
                                                       .is_final = is_input_finished_,
                                                       .position = commit_ends_.back(),
                                                       .checksum = checksum_});
@@ -231,27 +233,26 @@ void SpoolSource::start_commit() {
 }
 
 void SpoolSource::write_commit(Commit& commit) const {
-  const LogPosition begin = commit.position;
-  commit.frames = builder_.build_frames(FrameKind::kContent, commit.content, commit.position, &commit.checksum);
+  commit.frames = std::move(commit.content).build_frames(builder_, commit.position, commit.checksum);
   if (commit.is_final) {
     // One frame whatever max_payload_size is, so that a crash cannot leave a part of the trailer.
     const FrameBuilder trailer_builder{builder_.transfer_id, builder_.signer, kMaxFramePayloadSize, builder_.run_id};
     const Bytes trailer = trailer_builder.build_frames(FrameKind::kTrailer, encode(Trailer{commit.checksum}),
                                                        commit.position, &commit.checksum);
-    commit.frames.insert(commit.frames.end(), trailer.begin(), trailer.end());
+    commit.frames.push_back(join_pieces(std::array{ByteView(trailer)}));
   }
-  spool_->write(begin, std::array{ByteView(commit.frames)});
+  for (const SharedBytes& frame : commit.frames)
+    spool_->write(get_begin_position(decode_frame_header(frame.bytes).value()), {&frame.bytes, 1});
   spool_->sync(commit.position);
 }
 
 void SpoolSource::publish_commit(Commit& commit) {
   is_job_pending_ = false;
-  while (frame_boundaries_.back().offset < commit.position.log_offset) {
-    const ByteView frame = ByteView(commit.frames).subspan(frame_boundaries_.back().offset - status_.produced_end);
-    const FrameHeader header = decode_frame_header(frame).value();
+  for (SharedBytes& frame : commit.frames) {
+    const FrameHeader header = decode_frame_header(frame.bytes).value();
     frame_boundaries_.push_back({header.get_log_end(), header.run_id, header.get_content_end()});
+    cache_.append(header.log_offset, std::move(frame));
   }
-  cache_.append(status_.produced_end, std::move(commit.frames));
   status_.produced_end = commit.position.log_offset;
   checksum_ = commit.checksum;
   if (commit.is_final) status_.final_digest = checksum_;

@@ -2,6 +2,7 @@
 
 #include "storage/common/job_scope.h"
 #include "storage/source/source_cache.h"
+#include "storage/stream/pending_frames.h"
 #include "storage/stream/spool.h"
 #include "storage/stream/stream_transfer.h"
 
@@ -49,9 +50,9 @@ class SpoolSource final : public StreamSource {
   };
 
   struct Commit {
-    Bytes content;
+    PendingFrames content;
     bool is_final = false;
-    Bytes frames;
+    std::vector<SharedBytes> frames;
     LogPosition position;  ///< The start of the frames before the job, and their end after it.
     Digest checksum{};     ///< Of the frames below `position`.
   };
@@ -62,7 +63,7 @@ class SpoolSource final : public StreamSource {
   /// Returns the last boundary at or below `offset`, or zeros if none is known.
   FrameBoundary find_boundary(Offset offset) const;
   void start_comparison();
-  void start_commit();
+  void start_commit(bool includes_partial_frame);
   void write_commit(Commit& commit) const;
   void publish_commit(Commit& commit);
   void start_trim();
@@ -85,7 +86,7 @@ class SpoolSource final : public StreamSource {
   uint64_t input_offset_;                ///< The content offset of the next input byte.
   Range unverified_overlap_;  ///< The retained content that the input repeats, and that was not compared yet.
   Bytes pending_overlap_;     ///< Input that awaits the comparison.
-  Bytes pending_input_;
+  PendingFrames pending_input_{builder_};
   bool is_input_finished_ = false;
   Offset release_offset_ = 0;  ///< Ahead of status_.release_offset until it is durable.
   FrameBoundary released_;     ///< At status_.release_offset.

@@ -5,6 +5,7 @@
 #include "sender_fixture.h"
 #include "storage/fs/posix_file.h"
 #include "storage/fs/posix_file_system.h"
+#include "storage/stream/segment_cursor.h"
 #include "storage/stream/spool.h"
 
 namespace treecast::sender_test {
@@ -49,6 +50,25 @@ TEST_F(SpoolCacheTest, OnlyTheNewestSyncedBytesStayCached) {
     cached_size += count_cached_bytes(files.get_segment_path(segment));
   EXPECT_LE(cached_size, 34 * kMiB);
   EXPECT_GT(count_cached_bytes(files.get_segment_path(spool.get_segments().back())), 0u);
+}
+
+TEST_F(SpoolCacheTest, OnlyAReaderInTheLastTwoSegmentsIsLive) {
+  const Bytes block = generate_bytes(kKiB, 1);
+  const SpoolFiles files(get_posix_file_system(), directory_, 1);
+  Spool spool(files, 1, Verifier({get_signer().get_public_key()}), /*capacity=*/8 * kKiB);
+  const auto append_segment = [&] {
+    const uint64_t offset = spool.get_segments().size() * kKiB;
+    spool.write({1 + offset, offset}, std::array{ByteView(block)}, Spool::WriteMode::kUncached);
+  };
+  append_segment();
+  const std::optional<SegmentCursor> reader = SegmentCursor::open(files, {1, 0}, {1, 0});
+  EXPECT_FALSE(spool.has_live_reader());
+  ASSERT_TRUE(reader->lock_segment());
+  EXPECT_TRUE(spool.has_live_reader());
+  append_segment();
+  EXPECT_TRUE(spool.has_live_reader());
+  append_segment();
+  EXPECT_FALSE(spool.has_live_reader());
 }
 
 }  // namespace

@@ -32,6 +32,49 @@ TEST_F(StreamSpoolTest, FramesAfterAHoleAreServedAtOnceAndReadOnlyAfterIt) {
   EXPECT_EQ(reader_.get_offset(), headers[6].content_offset);
 }
 
+TEST_F(StreamSpoolTest, WholeSegmentsAfterAHoleAreNotCopied) {
+  restart_receiver();
+  sender_->feed(content_);
+  const Range live{source_->find_frame_begin(9'000), source_->get_status().produced_end};
+  receiver_->replica->set_live_cursor(live.begin);
+  receiver_->replica->write(live, sender_->read(live));
+  receiver_->run_until_idle();
+  std::set<uint64_t> ahead_inodes;
+  const Path directory = get_files().get_directory();
+  for (const std::string& name : file_system_.list_directory(directory)) {
+    if (name.starts_with("ahead.")) ahead_inodes.insert(file_system_.get_status(directory / name)->inode);
+  }
+  receiver_->fetch_missing();
+
+  const std::vector<LogPosition> segments = get_files().list_segments();
+  ASSERT_GE(segments.size(), 5u);
+  for (size_t index = 0; index < segments.size(); ++index) {
+    EXPECT_EQ(ahead_inodes.contains(file_system_.get_status(get_segment_path(index))->inode),
+              segments[index].log_offset > live.begin);
+  }
+  EXPECT_THAT(file_system_.list_directory(directory), testing::Not(testing::Contains(testing::StartsWith("ahead."))));
+  EXPECT_EQ(drain_reader(reader_), SpoolReadState::kNoData);
+  EXPECT_EQ(reader_.get_offset(), content_.size());
+
+  // A resumed reader's marks require the same boundaries whenever the frames are written again.
+  MemoryFileSystem other_file_system;
+  ReceiverProcess(other_file_system, *sender_, 50'000).fetch_missing();
+  EXPECT_EQ(SpoolFiles(other_file_system, directory, sender_->identity.id).list_segments(), segments);
+}
+
+TEST_F(StreamSpoolTest, RestartDeletesTheFramesAfterAHole) {
+  restart_receiver();
+  sender_->feed(content_);
+  const Range live{source_->find_frame_begin(9'000), source_->get_status().produced_end};
+  receiver_->replica->set_live_cursor(live.begin);
+  receiver_->replica->write(live, sender_->read(live));
+  receiver_->run_until_idle();
+  const auto has_ahead_file = testing::Contains(testing::StartsWith("ahead."));
+  ASSERT_THAT(file_system_.list_directory(get_files().get_directory()), has_ahead_file);
+  restart_receiver();
+  EXPECT_THAT(file_system_.list_directory(get_files().get_directory()), testing::Not(has_ahead_file));
+}
+
 TEST_F(StreamSpoolTest, LiveCursorStopsAtAFullSpoolWithoutBlockingTheBackFill) {
   restart_receiver(20'000);
   sender_->feed(content_);
