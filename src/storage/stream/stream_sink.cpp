@@ -17,6 +17,8 @@ namespace {
 /// The released segments that are re-verified after a restart, and repaired if they are damaged: at most
 /// 512 MiB and about 16,000 signatures. See journal/stream-spool.md.
 constexpr ptrdiff_t kReverifiedSegmentCount = 8;
+/// A frame's header takes two small reads, of which the page cache serves the second.
+constexpr uint64_t kMinDirectReadSize = 32 * kKiB;
 
 /// The set-group-ID bit of `path` selects the group that reads the streams, so it must not be inherited.
 void create_streams_directory(FileSystem& file_system, const Path& path) {
@@ -220,7 +222,8 @@ RangeSet StreamSink::read(Offset offset, MutableByteView output) {
     unverified_.erase(verified);
   }
   lock.unlock();
-  return read_stored(offset, output, OpenMode::kRead);
+  const bool prefers_cache = has_live_reader_ || output.size() < kMinDirectReadSize;
+  return read_stored(offset, output, prefers_cache ? OpenMode::kRead : OpenMode::kReadOnce);
 }
 
 // In this order, because commit() erases an ahead frame only after it is in the spool.
