@@ -65,6 +65,7 @@ void Peer::handle_holdings(const Holdings& holdings, TimePoint now) {
   const Duration sample = std::max<Duration>(subtract_timestamps(to_timestamp(now), holdings.echoed_timestamp), 0s);
   // A timeout that is too short costs more than one that is too long, so only a decrease is smoothed.
   round_trip_time_ = std::max(sample, (round_trip_time_ + sample) / 2);
+  base_round_trip_time_ = std::min(sample, base_round_trip_time_.value_or(sample));
   reply_time_ = now;
   unanswered_time_ = kInfiniteFuture;
 }

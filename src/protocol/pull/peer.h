@@ -46,6 +46,8 @@ class Peer {
   MemberIndex get_node() const { return node_; }
   Distance get_distance() const { return distance_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
+  /// The least round trip, which excludes the delays of overloaded hosts. Zero before the first reply.
+  Duration get_base_round_trip_time() const { return base_round_trip_time_.value_or(0s); }
   /// Increases whenever the requests become void.
   uint64_t get_close_count() const { return close_count_; }
   /// The latest arrival of any bytes on the connection.
@@ -74,6 +76,7 @@ class Peer {
   uint64_t close_count_ = 0;
   uint32_t failure_count_ = 0;  ///< Connections that have failed since the latest delivery.
   Duration round_trip_time_{};
+  std::optional<Duration> base_round_trip_time_;
   TimePoint unanswered_time_ = kInfiniteFuture;  ///< Of the first query since the node was last heard.
   TimePoint slow_end_ = kInfinitePast;
   TimePoint reply_time_ = kInfinitePast;

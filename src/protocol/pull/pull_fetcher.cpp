@@ -411,18 +411,17 @@ bool PullFetcher::has_capped_gap(TimePoint now) const {
 void PullFetcher::sample_progress(TimePoint now) {
   const Cursor& cursor = puller_->get_live_cursor();
   Duration min_round_trip_time = Duration::max();
-  Duration max_round_trip_time{};
+  Duration max_base_round_trip_time{};
   for (const Lane& lane : cursor.get_lanes()) {
     const Candidate* const parent = lane.get_router().get_parent();
-    const Duration round_trip_time = parent ? parent->peer.get_round_trip_time() : 0s;
-    min_round_trip_time = std::min(min_round_trip_time, round_trip_time);
-    max_round_trip_time = std::max(max_round_trip_time, round_trip_time);
+    min_round_trip_time = std::min(min_round_trip_time, parent ? parent->peer.get_round_trip_time() : 0s);
+    if (parent) max_base_round_trip_time = std::max(max_base_round_trip_time, parent->peer.get_base_round_trip_time());
   }
   window_.resize(get_group_stripes() == 0
                      ? get_goodput()
                      : std::max(get_goodput(), std::min(context_.sender.rate, group_.get_estimate().rate)) *
                            (has_retried_group_ ? kFloodedWindowFactor : 1),
-                 max_round_trip_time);
+                 max_base_round_trip_time);
   replica_.set_buffer_capacity(window_.get_buffer_capacity());
 
   const ReplicaStatus& status = replica_.get_status();

@@ -164,9 +164,11 @@ bool LogWindow::discard_overlap(Range range, const RangeSet& set) {
 
 void LogWindow::evict_cache(TimePoint now) {
   eviction_time_ = now;
+  // A window above the default capacity covers storage's latency and six round trips. A request for a repair takes two.
+  const uint64_t max_size = std::max(std::min(capacity_, Replica::kDefaultBufferCapacity) / 2, capacity_ / 4);
   while (!cache_.empty()) {
     const bool is_useful = cache_.front().range.end > cache_begin_ && now - cache_.front().time < kMaxCacheAge;
-    if (is_useful && cached_size_ <= capacity_ / 2) return;
+    if (is_useful && cached_size_ <= max_size) return;
     evict_oldest_range();
   }
 }

@@ -46,6 +46,21 @@ TEST(LogWindow, DroppingARangeKeepsTheRestOfItsPiece) {
   EXPECT_EQ(buffer.owner.use_count(), 1);
 }
 
+TEST(LogWindow, CacheTakesAQuarterOfALargeCapacity) {
+  const SharedBytes piece = allocate_buffer(kMiB).share();
+  for (const auto& [capacity, expected_size] :
+       {std::pair{112 * kMiB, 56 * kMiB}, {200 * kMiB, 56 * kMiB}, {800 * kMiB, 200 * kMiB}}) {
+    LogWindow window;
+    window.set_capacity(capacity);
+    for (Offset offset = 0; offset < capacity; offset += kMiB) {
+      window.adopt_piece(offset, piece);
+      window.mark_verified({offset, offset + kMiB});
+      window.evict_cache({});
+    }
+    EXPECT_EQ(capacity - window.get_absent().count_values(), expected_size);
+  }
+}
+
 TEST(LogWindow, AcceptsScatteredRangesUpToItsCapacity) {
   LogWindow window;
   window.set_capacity(kMiB);
