@@ -32,6 +32,8 @@ class WakeupCoalescer {
   }
   /// False if the packets are too sparse to be delayed.
   bool has_dense_traffic() const { return delay_ > 0s; }
+  /// The longest sleep for which the socket's buffer suffices.
+  Duration get_buffer_duration() const { return has_dense_traffic() ? delay_ : Duration::max(); }
 
  private:
   /// Lets a batch fill at most a third of the socket buffer, the kernel's overhead included.
@@ -49,35 +51,43 @@ class WakeupCoalescer {
   Duration delay_{};
 };
 
-/// The same for TCP connections. A turn of the loop finds the CPU's caches cold, and costs as much as 100 kB of data.
+/// The same by the number of bytes. A turn of the loop finds the CPU's caches cold, and costs as much as 200 kB of
+/// data.
 class RecordCoalescer {
  public:
-  /// Takes the cumulative size of the sent and received records after a loop turn that began at `now`. Returns the
-  /// earliest time for the next turn.
-  TimePoint compute_wake_time(uint64_t transferred_size, bool has_send_backlog, TimePoint now) {
-    if (const Duration elapsed = now - period_start_time_; elapsed >= kPeriod) {
-      const Rate rate =
-          Rate::from_bytes(transferred_size - std::exchange(period_start_size_, transferred_size), elapsed);
-      const uint64_t max_size = rate.get_byte_count(kMaxDelay);
-      delay_ = max_size < kMinBatchSize
-                   ? 0s
-                   : kMaxDelay * int64_t{kMaxBatchSize} / static_cast<int64_t>(std::max(max_size, kMaxBatchSize));
-      period_start_time_ = now;
-    }
-    return has_send_backlog || delay_ == 0s ? kInfinitePast : now + delay_;
+  struct Limits {
+    Duration max_delay;
+    /// Less than the loop can transfer in one turn, so that the delay shrinks whenever it limits the rate.
+    uint64_t max_batch_size;
+  };
+  /// For streams, and for a connection whose send queue is full.
+  static constexpr Limits kLowLatencyLimits{4ms, 768 * kKiB};
+  /// For datasets. See journal/cpu-per-byte.md.
+  static constexpr Limits kBulkLimits{16ms, 3 * kMiB};
+
+  /// Takes the cumulative size of the sent and received data after a loop turn that began at `now`.
+  void record_turn(uint64_t transferred_size, TimePoint now) {
+    const Duration elapsed = now - period_start_time_;
+    if (elapsed < kPeriod) return;
+    rate_ = Rate::from_bytes(transferred_size - std::exchange(period_start_size_, transferred_size), elapsed);
+    period_start_time_ = now;
+  }
+  /// Returns the least time from the start of one turn to the start of the next.
+  Duration compute_delay(const Limits& limits) const {
+    const uint64_t size = rate_.get_byte_count(limits.max_delay);
+    if (size < kMinBatchSize) return 0s;
+    return limits.max_delay * static_cast<int64_t>(limits.max_batch_size) /
+           static_cast<int64_t>(std::max(size, limits.max_batch_size));
   }
 
  private:
   /// With less, few events would share a turn.
   static constexpr uint64_t kMinBatchSize = 128 * kKiB;
-  /// Less than a connection transfers in one turn, so that the delay shrinks whenever it limits the rate.
-  static constexpr uint64_t kMaxBatchSize = 768 * kKiB;
-  static constexpr Duration kMaxDelay = 4ms;
   static constexpr Duration kPeriod = 20ms;
 
   TimePoint period_start_time_;
   uint64_t period_start_size_ = 0;
-  Duration delay_{};
+  Rate rate_;
 };
 
 }  // namespace treecast

@@ -9,12 +9,10 @@ namespace {
 /// busy host, and makes wake-ups rare on a slow path.
 constexpr Duration kQueueDuration = 32ms;
 constexpr size_t kMaxQueueLimit = 2 * kMiB;
-/// Bytes that wait in the kernel leave the CPU's caches, which costs more than the wake-ups of a short queue.
-constexpr size_t kMaxKernelQueueLimit = 256 * kKiB;
 /// Small records share a system call up to this size.
 constexpr size_t kMaxBatchSize = 256 * kKiB;
 /// A connection yields to the others of its loop after this many bytes in one direction.
-constexpr size_t kMaxTurnSize = kMiB;
+constexpr size_t kMaxTurnSize = 4 * kMiB;
 /// A read continues this far beyond the current record. Those bytes are copied, but small records need no further call.
 constexpr size_t kReadAheadSize = 4 * kKiB;
 /// What a queued record costs beyond its bytes.
@@ -61,8 +59,9 @@ uint64_t RecordStream::get_received_size() {
   return arrived_size_;
 }
 
-void RecordStream::start_io(EventLoop& io_loop) {
-  io_loop_ = &io_loop;
+void RecordStream::start_io(IoThread* thread) {
+  io_thread_ = thread;
+  io_loop_ = thread ? &thread->get_loop() : &user_loop_;
   interest_ = {true, false};
   io_loop_->watch_descriptor(socket_->get_descriptor(), [self = shared_from_this()] { self->handle_event(); });
   resume_io();
@@ -88,7 +87,7 @@ void RecordStream::handle_event() {
     if (send_state_ == SendState::kPending) has_news |= send_records();
     update_interest();
   }
-  if (has_news && io_loop_ != &user_loop_) wake_user_loop();
+  if (has_news && io_thread_) wake_user_loop();
 }
 
 bool RecordStream::receive_records() {
@@ -124,6 +123,7 @@ std::optional<bool> RecordStream::read_socket(std::vector<Record>& records) {
   const std::optional<size_t> size = socket_->receive_bytes(buffers);
   if (!size) return std::nullopt;
   read_size_ += *size;
+  if (io_thread_) io_thread_->add_transferred_size(*size);
   const size_t direct_size = std::min(*size, missing_size);
   const bool is_valid = parser_.commit_input(direct_size, records) &&
                         parser_.append_input(ByteView(read_ahead).first(*size - direct_size), records);
@@ -142,6 +142,7 @@ bool RecordStream::send_records() {
     }
     unsent_batch_.bytes = unsent_batch_.bytes.subspan(*size);
     turn_size += *size;
+    if (io_thread_) io_thread_->add_transferred_size(*size);
     size_since_adaptation_ += *size;
     const size_t previous_limit = queue_limit_;
     if (size_since_adaptation_ >= previous_limit) adapt_queue_limit();
@@ -182,7 +183,7 @@ void RecordStream::adapt_queue_limit() {
   const uint64_t size =
       std::min(statistics.bytes_per_second * (kQueueDuration / 1ms) / 1000, statistics.acknowledged_size);
   const size_t limit = std::clamp<uint64_t>(size, kMinQueueLimit, kMaxQueueLimit);
-  if (queue_limit_.exchange(limit) != limit) socket_->set_unsent_limit(std::min(limit, kMaxKernelQueueLimit));
+  if (queue_limit_.exchange(limit) != limit) socket_->set_unsent_limit(limit);
 }
 
 void RecordStream::update_interest() {

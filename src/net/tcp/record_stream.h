@@ -4,7 +4,7 @@
 #include <deque>
 #include <mutex>
 
-#include "net/event_loop.h"
+#include "net/tcp/io_thread.h"
 #include "net/tcp/record_codec.h"
 #include "net/tcp/tcp_handshake.h"
 
@@ -35,7 +35,8 @@ class RecordStream : public std::enable_shared_from_this<RecordStream> {
 
   // On the I/O loop, which keeps the object alive from start_io() to detach_io() or stop_io().
 
-  void start_io(EventLoop& io_loop);
+  /// Without a `thread`, the user's loop performs the I/O.
+  void start_io(IoThread* thread);
   /// Another loop may then call start_io().
   void detach_io();
   /// Sends the queued records, and resumes reading if there is room.
@@ -77,6 +78,7 @@ class RecordStream : public std::enable_shared_from_this<RecordStream> {
   TimePoint arrival_query_time_ = kInfinitePast;
 
   // Used by the I/O loop only.
+  IoThread* io_thread_ = nullptr;
   EventLoop* io_loop_ = nullptr;
   RecordSealer sealer_;
   RecordParser parser_;

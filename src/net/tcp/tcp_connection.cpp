@@ -13,6 +13,10 @@ constexpr Duration kRatePeriod = 30ms;
 
 void TcpConnectionPool::flush(TimePoint now) {
   move_connections_if_busy(now);
+  // A queue that is full has limited this turn's records, even if the kernel now takes them all.
+  has_send_backlog_ = std::ranges::any_of(connections_, [](const TcpConnection* connection) {
+    return connection->get_state() == ConnectionState::kOpen && !connection->is_writable();
+  });
   std::map<EventLoop*, std::vector<std::shared_ptr<RecordStream>>> streams_by_loop;
   for (const TcpConnection* connection : std::exchange(unflushed_connections_, {})) {
     streams_by_loop[connection->io_loop_].push_back(connection->stream_);
@@ -22,6 +26,10 @@ void TcpConnectionPool::flush(TimePoint now) {
       for (const auto& stream : streams) stream->resume_io();
     });
   }
+  has_send_backlog_ |= std::ranges::any_of(connections_, [this](const TcpConnection* connection) {
+    return connection->io_loop_ == &loop_ && !connection->stream_->is_closed() &&
+           connection->stream_->has_unsent_bytes();
+  });
 }
 
 void TcpConnectionPool::close_connections_except(const std::vector<ClusterKey>& keys) {
@@ -29,14 +37,6 @@ void TcpConnectionPool::close_connections_except(const std::vector<ClusterKey>& 
     if (std::ranges::count(keys, connection->cluster_key_) == 0) connection->close();
   }
   loop_.post([] {});  // The loop polls its user after every event.
-}
-
-bool TcpConnectionPool::has_send_backlog() const {
-  return std::ranges::any_of(connections_, [this](const TcpConnection* connection) {
-    if (!connection->stream_ || connection->stream_->is_closed()) return false;
-    return connection->io_loop_ == &loop_ ? connection->stream_->has_unsent_bytes()
-                                          : !connection->stream_->is_writable();
-  });
 }
 
 void TcpConnectionPool::move_connections_if_busy(TimePoint now) {
@@ -48,18 +48,17 @@ void TcpConnectionPool::move_connections_if_busy(TimePoint now) {
   for (TcpConnection* connection : connections_) {
     if (connection->io_loop_ != &loop_ || connection->stream_->is_closed()) continue;
     connection->stream_->detach_io();
-    connection->start_io(select_io_loop());
+    connection->start_io(&select_thread());
   }
 }
 
-EventLoop& TcpConnectionPool::select_io_loop() {
+IoThread& TcpConnectionPool::select_thread() {
   const auto count_connections = [&](IoThread& thread) {
     return std::ranges::count(connections_, &thread.get_loop(), &TcpConnection::io_loop_);
   };
   const auto thread = std::ranges::min_element(threads_, {}, count_connections);
   const bool is_any_idle = thread != threads_.end() && count_connections(*thread) == 0;
-  return (is_any_idle || threads_.size() == options_.max_thread_count ? *thread : threads_.emplace_back("tcp"))
-      .get_loop();
+  return is_any_idle || threads_.size() == options_.max_thread_count ? *thread : threads_.emplace_back("tcp");
 }
 
 void TcpConnectionPool::run_on_io_loop(EventLoop& io_loop, std::function<void()> function) {
@@ -102,12 +101,12 @@ void TcpConnection::start_stream(TcpSession session) {
   capabilities_ = session.parameters.capabilities;
   stream_ = std::make_shared<RecordStream>(std::move(session), pool_.loop_);
   for (Record& record : early_records_) stream_->queue_record(std::move(record));
-  start_io(pool_.loop_);
+  start_io(nullptr);
 }
 
-void TcpConnection::start_io(EventLoop& io_loop) {
-  io_loop_ = &io_loop;
-  pool_.run_on_io_loop(io_loop, std::bind_front(&RecordStream::start_io, stream_, std::ref(io_loop)));
+void TcpConnection::start_io(IoThread* thread) {
+  io_loop_ = thread ? &thread->get_loop() : &pool_.loop_;
+  pool_.run_on_io_loop(*io_loop_, std::bind_front(&RecordStream::start_io, stream_, thread));
 }
 
 // The socket closes with the last reference to the stream.

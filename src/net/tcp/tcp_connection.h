@@ -31,19 +31,20 @@ class TcpConnectionPool {
   /// Of all records that were sent or received.
   uint64_t get_transferred_size() const { return transferred_size_; }
   /// True if a connection's throughput depends on how soon the event loop runs again.
-  bool has_send_backlog() const;
+  bool has_send_backlog() const { return has_send_backlog_; }
 
  private:
   friend class TcpConnection;
 
   void move_connections_if_busy(TimePoint now);
-  /// Returns the loop of the thread with the fewest connections. A thread starts with its first connection.
-  EventLoop& select_io_loop();
+  /// Returns the thread with the fewest connections. A thread starts with its first connection.
+  IoThread& select_thread();
   void run_on_io_loop(EventLoop& io_loop, std::function<void()> function);
 
   EventLoop& loop_;
   TcpThreadOptions options_;
   TimePoint period_start_time_;
+  bool has_send_backlog_ = false;  ///< At the last flush().
   uint64_t transferred_size_ = 0;
   uint64_t period_start_size_ = 0;  ///< transferred_size_ at period_start_time_.
   std::deque<IoThread> threads_;
@@ -76,7 +77,7 @@ class TcpConnection final : public Connection {
   friend class TcpConnectionPool;
 
   void start_stream(TcpSession session);
-  void start_io(EventLoop& io_loop);
+  void start_io(IoThread* thread);
   void close();
 
   TcpConnectionPool& pool_;

@@ -20,6 +20,8 @@ constexpr Duration kPauseThreshold = 100ms;
 /// Enough to empty the largest receive buffer. Elapsed time, because a starved process needs seconds for as much CPU
 /// time, and its peers would time out meanwhile.
 constexpr Duration kMaxDrainTime = 100ms;
+/// The kernel neither paces nor acknowledges data in datagrams, so the loop stays responsive for this long after any.
+constexpr Duration kDatagramDataTimeout = 100ms;
 
 void write_protocol_log(LogLevel level, const std::string& text) {
   constexpr std::array kSeverities{LogSeverity::kDebug, LogSeverity::kInfo, LogSeverity::kWarning};
@@ -81,11 +83,19 @@ void NodeRuntime::run_until(const StopEvent& stop_event,
     turn_start_time_ = kInfiniteFuture;
     datagram_end_ = nullptr;
 
-    const TimePoint deadline = std::min({*poll_deadline, flush_deadline, trim_buffer_pool(now)});
-    wait_for_events(compute_wake_time(now), deadline);
+    const TimePoint wake_time = compute_wake_time(now);
+    // In bulk mode, the protocol's timers share the turns of the data.
+    const bool delays_timer = uses_bulk_mode(now) && *poll_deadline > now;
+    const TimePoint timer_deadline = delays_timer ? std::max(*poll_deadline, wake_time) : *poll_deadline;
+    const TimePoint deadline = std::min({timer_deadline, flush_deadline, trim_buffer_pool(now)});
+    wait_for_events(wake_time, deadline);
     if (TimePoint::clock::now() - std::max(deadline, now) > kPauseThreshold) drain_sockets();
   }
   loop_.unwatch_descriptor(stop_event.get_descriptor());
+}
+
+bool NodeRuntime::uses_bulk_mode(TimePoint now) const {
+  return allows_bulk_mode_ && tcp_connections_ && now > datagram_data_time_ + kDatagramDataTimeout;
 }
 
 TimePoint NodeRuntime::compute_wake_time(TimePoint now) {
@@ -95,9 +105,18 @@ TimePoint NodeRuntime::compute_wake_time(TimePoint now) {
   const bool is_passive = std::exchange(active_size_, active_size) == active_size && counters.group_bytes_received > 0;
   const bool has_unread_packets = endpoint_.take_unread_flag();
   const TimePoint packet_time = coalescer_.compute_wake_time(packet_count_, has_unread_packets, is_passive, now);
-  if (!tcp_connections_ || has_unread_packets || coalescer_.has_dense_traffic()) return packet_time;
+  if (!tcp_connections_) return packet_time;
   const TcpConnectionPool& pool = tcp_connections_->get_pool();
-  return record_coalescer_.compute_wake_time(pool.get_transferred_size(), pool.has_send_backlog(), now);
+  record_coalescer_.record_turn(pool.get_transferred_size() + counters.group_bytes_received, now);
+  if (transport_.take_data_flag()) datagram_data_time_ = now;
+  if (has_unread_packets) return kInfinitePast;
+  const bool has_send_backlog = pool.has_send_backlog();
+  if (uses_bulk_mode(now)) {
+    const auto& limits = has_send_backlog ? RecordCoalescer::kLowLatencyLimits : RecordCoalescer::kBulkLimits;
+    return now + std::min(record_coalescer_.compute_delay(limits), coalescer_.get_buffer_duration());
+  }
+  if (coalescer_.has_dense_traffic()) return packet_time;
+  return has_send_backlog ? kInfinitePast : now + record_coalescer_.compute_delay(RecordCoalescer::kLowLatencyLimits);
 }
 
 std::optional<TimePoint> NodeRuntime::poll_protocol(const std::function<std::optional<TimePoint>(TimePoint)>& poll,
@@ -187,7 +206,10 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
   datagram_end_ = datagram.data() + datagram.size();
   packet_count_ += datagram.size() / kStandardPacketSize + 1;
   turn_start_time_ = std::min(turn_start_time_, read_time_);
-  if (connections_ && connections_->handle_datagram(datagram, endpoint_.get_arrival_time(), read_time_)) return;
+  if (connections_ && connections_->handle_datagram(datagram, endpoint_.get_arrival_time(), read_time_)) {
+    datagram_data_time_ = read_time_;
+    return;
+  }
   dispatcher_.dispatch_datagram(source_address, datagram, read_time_, read_time_ - endpoint_.get_arrival_time());
   transport_.flush_messages();  // The next datagram can change the key of a reply.
 }

@@ -31,6 +31,9 @@ class NodeRuntime {
   void send_inventory_message(const InventoryMessage& message, const Address& destination, size_t key_index);
   void change_address(const Address& address) { endpoint_.change_address(address); }
 
+  /// In bulk mode, dense traffic waits for several milliseconds, so that it shares a turn. That suits datasets only.
+  void allow_bulk_mode(bool is_allowed) { allows_bulk_mode_ = is_allowed; }
+
   EventLoop& get_loop() { return loop_; }
   WorkerPool& get_workers() { return workers_; }
   KeyRing& get_key_ring() { return key_ring_; }
@@ -47,6 +50,7 @@ class NodeRuntime {
   std::optional<TimePoint> poll_protocol(const std::function<std::optional<TimePoint>(TimePoint)>& poll, TimePoint now);
   /// Sends what is queued, and returns the time by which it must be called again.
   TimePoint flush_output(TimePoint now);
+  bool uses_bulk_mode(TimePoint now) const;
   /// Returns the earliest time for the turn after the one that began at `now`.
   TimePoint compute_wake_time(TimePoint now);
   void wait_for_events(TimePoint earliest_time, TimePoint deadline);
@@ -70,6 +74,9 @@ class NodeRuntime {
   std::unique_ptr<TcpConnections> tcp_connections_;  ///< Null if is_tcp_disabled().
   WakeupCoalescer coalescer_{endpoint_.get_socket().get_receive_buffer_size()};
   RecordCoalescer record_coalescer_;
+  bool allows_bulk_mode_ = false;
+  /// Of the latest packet from a datagram connection, or to a group.
+  TimePoint datagram_data_time_ = kInfinitePast;
   uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.
   uint64_t active_size_ = 0;                     ///< The data received by unicast or sent, until the previous turn.
   const uint8_t* datagram_end_ = nullptr;        ///< Of the latest datagram.

@@ -36,6 +36,7 @@ void SealedTransport::send_plaintext(const Destination& destination, TransferId 
 bool SealedTransport::send_data(const Destination& destination, const DataHeader& header, uint64_t size,
                                 uint32_t payload_size, LogReader& log) {
   bundler_.flush_peer(destination.address, destination.channel.id);
+  has_sent_data_ = true;
   const uint32_t segment_size = payload_size + kDataPacketOverhead;
   const uint32_t max_packet_count = std::clamp(kMaxPacketSize / segment_size, 1U, kMaxSegmentCount);
   // A run needs several batches on a path whose packets are smaller than the transfer's.

@@ -32,6 +32,8 @@ class SealedTransport final : public Transport {
   }
   /// Queues the messages that wait for others to the same peer. Call it before Endpoint::flush().
   void flush_messages() { bundler_.flush_all(); }
+  /// True if send_data() was called since the last call.
+  bool take_data_flag() { return std::exchange(has_sent_data_, false); }
 
  private:
   void seal_datagram(const Destination& destination, TransferId transfer_id, MutableByteView datagram, HeaderForm form);
@@ -48,6 +50,7 @@ class SealedTransport final : public Transport {
   Bytes message_;                 ///< Reused for each encoding.
   Bytes datagram_;                ///< Reused for each datagram that is not part of a batch.
   std::string latest_join_text_;  ///< A rejoin with the same result is not logged.
+  bool has_sent_data_ = false;
 };
 
 }  // namespace treecast
