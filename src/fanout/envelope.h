@@ -90,10 +90,11 @@ struct ForestData {
   uint32_t segment_size = 0;
   uint32_t batch_size = 0;
   uint16_t fragment_offset = 0;
+  uint16_t sleep_time_us = 0;  ///< How long the fragment has waited for daemons that were coalescing their wake-ups.
 
   void visit_fields(auto& visit) {
     visit(Fixed{flow}, sequence_number, origin_time_ns, Fixed{group}, is_site_scoped, source, origin_node, segment_size,
-          batch_size, Fixed{fragment_offset});
+          batch_size, Fixed{fragment_offset}, Fixed{sleep_time_us});
   }
 };
 

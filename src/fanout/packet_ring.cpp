@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/non_temporal_copy.h"
 #include "crypto/random.h"
 #include "treecast/error.h"
 
@@ -58,7 +59,7 @@ uint64_t PacketRing::append_bytes(ByteView bytes) {
   uint64_t position = header_->end_position;
   if (position % capacity_ + bytes.size() > capacity_) position += capacity_ - position % capacity_;
   header_->end_position = position + bytes.size();
-  std::copy_n(bytes.data(), bytes.size(), get_address(position));
+  copy_non_temporal(bytes, get_address(position));
   return position;
 }
 

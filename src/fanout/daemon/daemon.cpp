@@ -16,6 +16,8 @@ constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kCreditCheckInterval = 250us;
 /// Small beside the forest's own delays. A single daemon adds nothing to those of its links.
 constexpr Duration kForestNoticeInterval = 4ms;
+/// Less than half of a sender's credit.
+constexpr uint64_t kMaxCoalescedSize = 384 * kKiB;
 
 uint32_t find_sender_site(const Roster& roster, const std::optional<std::string>& name) {
   if (!name) return 0;
@@ -97,6 +99,18 @@ TimePoint FanoutDaemon::poll(TimePoint now) {
   return std::min({forest_deadline, router_deadline, credit_deadline, notice_deadline, next_expiry_time_});
 }
 
+TimePoint FanoutDaemon::compute_wake_time(TimePoint now) {
+  coalescer_.record_turn(received_size_, now);
+  const uint64_t max_size = std::min<uint64_t>(kMaxCoalescedSize, receive_buffer_size_ / 8);
+  const bool may_sleep = !reader_.take_unread_flag() && forest_ && !carries_unicast_;
+  return wake_time_ = may_sleep ? now + coalescer_.compute_delay({kForestNoticeInterval, max_size}) : kInfinitePast;
+}
+
+Duration FanoutDaemon::compute_sleep_time(TimePoint now) const {
+  const TimePoint sleep_end_time = std::max(std::min(now, wake_time_), reader_.get_arrival_time());
+  return std::min(sleep_end_time - reader_.get_arrival_time(), kForestNoticeInterval);
+}
+
 FanoutStatistics FanoutDaemon::collect_statistics(TimePoint now) const {
   FanoutStatistics statistics{now - start_time_, config_generation_, endpoints_.get_endpoint_count(),
                               router_.get_membership_count()};
@@ -147,6 +161,7 @@ void FanoutDaemon::start_forest(const Roster& roster, const FanoutOptions& optio
 
 void FanoutDaemon::read_socket() {
   const DatagramHandler handler = [this](const Address& source, MutableByteView datagram) {
+    received_size_ += datagram.size();
     if (!handle_datagram(std::chrono::steady_clock::now(), source, datagram)) ++counters_.invalid_datagrams;
   };
   reader_.read_datagrams(socket_, handler, kMaxDatagramsPerTurn);
@@ -160,7 +175,7 @@ bool FanoutDaemon::handle_datagram(TimePoint now, const Address& source, Mutable
     return true;
   }
   if (const auto* const hello = std::get_if<FanoutHello>(&decoded->envelope)) return handle_hello(now, source, *hello);
-  return forest_ && forest_->handle_datagram(now, source, datagram, *decoded);
+  return forest_ && forest_->handle_datagram(now, compute_sleep_time(now), source, *decoded);
 }
 
 bool FanoutDaemon::handle_hello(TimePoint now, const Address& source, const FanoutHello& hello) {
@@ -195,7 +210,7 @@ void FanoutDaemon::handle_endpoint_data(TimePoint now, const Address& source, co
     route.destination = destination->socket_address;
     route.destination_node = destination->node;
   } else if (forest_) {
-    return forest_->originate_batch(now, route, header.segment_size, packets);
+    return forest_->originate_batch(now, compute_sleep_time(now), route, header.segment_size, packets);
   }
   router_.submit_batch(now, std::make_shared<PacketBatch>(
                                 PacketBatch{route, header.segment_size, Bytes(packets.begin(), packets.end())}));
@@ -209,12 +224,15 @@ TimePoint FanoutDaemon::grant_credits(TimePoint now) {
   return kInfiniteFuture;
 }
 
-void FanoutDaemon::deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask) {
+void FanoutDaemon::deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask, TimePoint link_time) {
   if (batch->route.scope == FanoutScope::kUnicast) return outputs_.add_output({batch->route.destination, batch, mask});
   const Address destination = endpoints_.get_group_address(node);
   if (endpoints_.get_ring_id(node) != ring_writer_.get_ring().get_id())
     return outputs_.add_output({destination, batch, mask});
-  ring_writer_.deliver_packets(destination, *batch, mask, std::chrono::steady_clock::now());
+  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint arrival_time =
+      batch->release_time ? std::max(*batch->release_time, link_time - forest_->get_clock_lead()) : now;
+  ring_writer_.deliver_packets(destination, *batch, mask, arrival_time);
   ++counters_.shared_deliveries;
 }
 

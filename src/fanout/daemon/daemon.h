@@ -7,6 +7,7 @@
 #include "fanout/forest/forest.h"
 #include "net/datagram_reader.h"
 #include "net/event_loop.h"
+#include "net/wakeup_coalescer.h"
 
 namespace treecast {
 
@@ -35,6 +36,10 @@ class FanoutDaemon {
   void count_config_error() { ++counters_.config_errors; }
   /// Call before each sleep of the event loop. Returns the next deadline.
   TimePoint poll(TimePoint now);
+  /// Returns the earliest time for the turn after the one that began at `now`. A forest's daemon sleeps between its
+  /// turns while the traffic is dense. Receivers get arrival times without that delay, which would look like a queue to
+  /// them.
+  TimePoint compute_wake_time(TimePoint now);
 
   FanoutStatistics collect_statistics(TimePoint now) const;
   const LinkTree& get_link_tree() const { return tree_; }
@@ -49,7 +54,9 @@ class FanoutDaemon {
   void handle_endpoint_data(TimePoint now, const Address& source, const EndpointData& header, ByteView packets);
   /// Returns the next deadline.
   TimePoint grant_credits(TimePoint now);
-  void deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask);
+  /// The part of the current datagram's time in the socket for which this daemon has chosen to sleep.
+  Duration compute_sleep_time(TimePoint now) const;
+  void deliver_packets(NodeIndex node, const SharedBatch& batch, PacketMask mask, TimePoint link_time);
   void set_groups(NodeIndex node, const std::vector<TransferId>& groups);
 
   EventLoop& loop_;
@@ -63,7 +70,11 @@ class FanoutDaemon {
   std::vector<MemberIndex> local_members_;
   EndpointTable endpoints_;
   UdpSocket socket_;
+  const uint32_t receive_buffer_size_ = socket_.get_receive_buffer_size();
   DatagramReader reader_;
+  RecordCoalescer coalescer_;
+  uint64_t received_size_ = 0;
+  TimePoint wake_time_;  ///< The planned end of the latest sleep.
   DescriptorMailbox mailbox_;
   OutputPool outputs_;
   RingWriter ring_writer_;

@@ -34,6 +34,8 @@ struct PacketBatch {
   PacketMask missing_mask = 0;
   /// If set, the links' random decisions depend on this value instead of on earlier batches.
   std::optional<uint64_t> seed;
+  /// When the forest would have released the batch if no daemon had slept. Unset for a batch from a local endpoint.
+  std::optional<TimePoint> release_time;
   /// Of the latest copy in the daemon's PacketRing. Used on the event loop only.
   mutable std::optional<uint64_t> ring_position;
 

@@ -8,14 +8,15 @@ constexpr uint64_t kMaxNoticeSize = 256 * kKiB;
 
 }  // namespace
 
-void RingWriter::deliver_packets(const Address& destination, const PacketBatch& batch, PacketMask mask, TimePoint now) {
+void RingWriter::deliver_packets(const Address& destination, const PacketBatch& batch, PacketMask mask,
+                                 TimePoint arrival_time) {
   // A batch that a link has delayed is written again, so that this receiver has as much time as the others.
   std::optional<uint64_t>& position = batch.ring_position;
   if (!position || !ring_->is_recent(*position)) position = ring_->append_bytes(batch.packets);
 
   RingNotice& notice = pending_notices_.try_emplace(destination, RingNotice{ring_->get_id()}).first->second;
   notice.batches.push_back({*position, static_cast<uint32_t>(batch.packets.size()), batch.segment_size, mask,
-                            batch.route.source, static_cast<uint64_t>(now.time_since_epoch().count())});
+                            batch.route.source, static_cast<uint64_t>(arrival_time.time_since_epoch().count())});
   uint64_t size = 0;
   for (const RingBatch& entry : notice.batches) size += entry.size;
   if (size < kMaxNoticeSize && notice.batches.size() < kMaxRingNoticeBatchCount) return;

@@ -15,7 +15,7 @@ class RingWriter {
   RingWriter(uint64_t capacity, Duration notice_interval, OutputHandler send)
       : ring_(PacketRing::create_ring(capacity)), notice_interval_(notice_interval), send_(std::move(send)) {}
 
-  void deliver_packets(const Address& destination, const PacketBatch& batch, PacketMask mask, TimePoint now);
+  void deliver_packets(const Address& destination, const PacketBatch& batch, PacketMask mask, TimePoint arrival_time);
   /// Call before each sleep. Returns the next deadline.
   TimePoint poll(TimePoint now);
 

@@ -38,8 +38,8 @@ SharedBatch corrupt_packet(const PacketBatch& batch, size_t index, uint64_t seed
   Bytes packet(original.begin(), original.end());
   const uint64_t bit_index = std::mt19937_64(seed)() % (packet.size() * 8);
   packet[bit_index / 8] ^= 1U << (bit_index % 8);
-  return std::make_shared<PacketBatch>(
-      PacketBatch{batch.route, batch.segment_size, std::move(packet), (batch.missing_mask >> index) & 1, batch.seed});
+  return std::make_shared<PacketBatch>(PacketBatch{batch.route, batch.segment_size, std::move(packet),
+                                                   (batch.missing_mask >> index) & 1, batch.seed, batch.release_time});
 }
 
 }  // namespace
@@ -164,7 +164,7 @@ void Router::schedule_exit(const SharedBatch& batch, const Hop& hop, TimePoint e
 void Router::exit_link(const SharedBatch& batch, const Hop& hop) {
   const NodeIndex node = hop.direction == kDown ? hop.node : tree_.nodes[hop.node].parent;
   if (tree_.nodes[node].children.empty()) {
-    if (const PacketMask mask = hop.mask & ~batch->missing_mask) deliver_(node, batch, mask);
+    if (const PacketMask mask = hop.mask & ~batch->missing_mask) deliver_(node, batch, mask, hop.time);
   } else if (batch->route.scope == FanoutScope::kUnicast) {
     forward_unicast(batch, hop, node);
   } else {

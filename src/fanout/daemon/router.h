@@ -21,7 +21,9 @@ struct TrafficCounters {
 class Router {
  public:
   /// Receives the packets that have reached a receiver's node or the senders' node. It must not call the router.
-  using DeliveryHandler = std::function<void(NodeIndex node, const SharedBatch& batch, PacketMask mask)>;
+  /// `time` is when they have left the last link.
+  using DeliveryHandler =
+      std::function<void(NodeIndex node, const SharedBatch& batch, PacketMask mask, TimePoint time)>;
 
   /// `tree` and `counters` must outlive the router. Links are perfect until the first set_config().
   Router(const LinkTree& tree, uint64_t seed, FanoutCounters& counters, DeliveryHandler deliver);

@@ -67,7 +67,8 @@ class FanoutService {
     log_start();
     while (!is_stopping_) {
       const TimePoint now = std::chrono::steady_clock::now();
-      loop_.run_once(std::min({poll_config(now), poll_statistics(now), daemon_.poll(now)}));
+      const TimePoint deadline = std::min({poll_config(now), poll_statistics(now), daemon_.poll(now)});
+      loop_.run_once_after(daemon_.compute_wake_time(now), deadline);
     }
     statistics_writer_.stop();
     write_statistics(collect_statistics());

@@ -12,6 +12,10 @@ bool can_append_segment(const PacketBatch& batch, size_t size) {
          batch.packets.size() + size <= kMaxBatchSize && batch.get_packet_count() < kMaxSegmentCount;
 }
 
+void add_sleep_time(Duration sleep_time, ForestData& header) {
+  header.sleep_time_us = static_cast<uint16_t>(std::min<int64_t>(header.sleep_time_us + sleep_time / 1us, UINT16_MAX));
+}
+
 }  // namespace
 
 Forest::Forest(ForestPlan plan, const ForestParameters& parameters, TimePoint now, FanoutCounters& counters,
@@ -31,30 +35,35 @@ Forest::Forest(ForestPlan plan, const ForestParameters& parameters, TimePoint no
   }
 }
 
-void Forest::originate_batch(TimePoint now, const BatchRoute& route, uint32_t segment_size, ByteView packets) {
-  ForestData header = create_header(now, route);
+void Forest::originate_batch(TimePoint now, Duration sleep_time, const BatchRoute& route, uint32_t segment_size,
+                             ByteView packets) {
+  ForestData header = create_header(now - sleep_time, route);
+  add_sleep_time(sleep_time, header);
   header.segment_size = segment_size;
   header.batch_size = packets.size();
   const MachineIndex root = membership_.select_root(now, get_stripe(header), header.is_site_scoped);
+  encode_envelope(header, encoded_header_);
+  const size_t max_fragment_size = max_datagram_size_ - encoded_header_.size();
   while (!packets.empty()) {
-    encode_envelope(header, datagram_);
-    const ByteView fragment = packets.first(std::min(packets.size(), max_datagram_size_ - datagram_.size()));
-    datagram_.insert(datagram_.end(), fragment.begin(), fragment.end());
+    const ByteView fragment = packets.first(std::min(packets.size(), max_fragment_size));
     if (root == plan_.local_machine) {
-      handle_fragment(now, header, datagram_, fragment);
+      handle_fragment(now, header, fragment);
     } else {
-      queue_datagram({&root, 1}, datagram_);
+      queue_datagram({&root, 1}, header, fragment);
     }
     header.fragment_offset += fragment.size();
     packets = packets.subspan(fragment.size());
   }
 }
 
-bool Forest::handle_datagram(TimePoint now, const Address& source, ByteView datagram, const DecodedEnvelope& decoded) {
+bool Forest::handle_datagram(TimePoint now, Duration sleep_time, const Address& source,
+                             const DecodedEnvelope& decoded) {
   const auto peer = peers_.find(source);
   if (peer == peers_.end()) return false;
   if (const auto* const header = std::get_if<ForestData>(&decoded.envelope)) {
-    handle_fragment(now, *header, datagram, decoded.packets);
+    ForestData updated_header = *header;
+    add_sleep_time(sleep_time, updated_header);
+    handle_fragment(now, updated_header, decoded.packets);
   } else if (const auto* const subscription = std::get_if<ForestSubscription>(&decoded.envelope)) {
     membership_.handle_subscription(now, peer->second, *subscription);
   } else if (std::holds_alternative<ForestHeartbeat>(decoded.envelope)) {
@@ -84,22 +93,26 @@ ForestData Forest::create_header(TimePoint now, const BatchRoute& route) {
           .origin_node = route.origin_node};
 }
 
-void Forest::handle_fragment(TimePoint now, const ForestData& header, ByteView datagram, ByteView fragment) {
+void Forest::handle_fragment(TimePoint now, const ForestData& header, ByteView fragment) {
   membership_.find_children(get_stripe(header), header.group, header.is_site_scoped, children_);
-  if (!children_.empty()) queue_datagram(children_, datagram);
+  if (!children_.empty()) queue_datagram(children_, header, fragment);
   resequencer_.add_fragment(now, header, fragment);
 }
 
-void Forest::queue_datagram(std::span<const MachineIndex> destinations, ByteView datagram) {
+void Forest::queue_datagram(std::span<const MachineIndex> destinations, const ForestData& header, ByteView fragment) {
+  encode_envelope(header, encoded_header_);
+  const size_t size = encoded_header_.size() + fragment.size();
   const bool has_same_destinations =
       std::equal(destinations.begin(), destinations.end(), queued_destinations_.begin(), queued_destinations_.end());
-  if (!queued_datagrams_ || !has_same_destinations || !can_append_segment(*queued_datagrams_, datagram.size())) {
+  if (!queued_datagrams_ || !has_same_destinations || !can_append_segment(*queued_datagrams_, size)) {
     send_queued_datagrams();
     queued_datagrams_ = std::make_shared<PacketBatch>();
-    queued_datagrams_->segment_size = datagram.size();
+    queued_datagrams_->segment_size = size;
     queued_destinations_.assign(destinations.begin(), destinations.end());
   }
-  queued_datagrams_->packets.insert(queued_datagrams_->packets.end(), datagram.begin(), datagram.end());
+  Bytes& packets = queued_datagrams_->packets;
+  packets.insert(packets.end(), encoded_header_.begin(), encoded_header_.end());
+  packets.insert(packets.end(), fragment.begin(), fragment.end());
 }
 
 void Forest::send_queued_datagrams() {

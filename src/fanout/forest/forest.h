@@ -23,10 +23,11 @@ class Forest {
 
   /// `groups` must be in ascending order.
   void set_local_groups(std::vector<TransferId> groups) { membership_.set_local_groups(std::move(groups)); }
-  /// Sends a local endpoint's group batch.
-  void originate_batch(TimePoint now, const BatchRoute& route, uint32_t segment_size, ByteView packets);
-  /// `decoded` must come from `datagram`. Returns false unless it is a forest message from another daemon.
-  [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram,
+  /// Sends a local endpoint's group batch, which has waited `sleep_time` for this daemon's sleep to end.
+  void originate_batch(TimePoint now, Duration sleep_time, const BatchRoute& route, uint32_t segment_size,
+                       ByteView packets);
+  /// Returns false unless `decoded` is a forest message from another daemon.
+  [[nodiscard]] bool handle_datagram(TimePoint now, Duration sleep_time, const Address& source,
                                      const DecodedEnvelope& decoded);
   /// Sends what is pending. Call before each sleep. Returns the next deadline.
   TimePoint poll(TimePoint now);
@@ -41,8 +42,8 @@ class Forest {
   };
 
   ForestData create_header(TimePoint now, const BatchRoute& route);
-  void handle_fragment(TimePoint now, const ForestData& header, ByteView datagram, ByteView fragment);
-  void queue_datagram(std::span<const MachineIndex> destinations, ByteView datagram);
+  void handle_fragment(TimePoint now, const ForestData& header, ByteView fragment);
+  void queue_datagram(std::span<const MachineIndex> destinations, const ForestData& header, ByteView fragment);
   void send_queued_datagrams();
 
   ForestPlan plan_;
@@ -57,7 +58,7 @@ class Forest {
   std::shared_ptr<PacketBatch> queued_datagrams_;
   std::vector<MachineIndex> queued_destinations_;
   std::vector<MachineIndex> children_;
-  Bytes datagram_;
+  Bytes encoded_header_;
 };
 
 }  // namespace treecast

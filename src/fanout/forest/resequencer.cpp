@@ -13,8 +13,17 @@ std::shared_ptr<PacketBatch> allocate_batch(const ForestData& header) {
   const FanoutScope scope = header.is_site_scoped ? FanoutScope::kSiteGroup : FanoutScope::kGroup;
   return std::make_shared<PacketBatch>(PacketBatch{.route = {scope, header.group, header.source, header.origin_node},
                                                    .segment_size = header.segment_size,
-                                                   .packets = Bytes(header.batch_size),
                                                    .seed = (uint64_t{header.flow} << 26) + header.sequence_number});
+}
+
+/// Fragments usually arrive in order, and then no byte of `packets` is zeroed first.
+void store_fragment(size_t offset, ByteView fragment, Bytes& packets) {
+  if (offset == packets.size()) {
+    packets.insert(packets.end(), fragment.begin(), fragment.end());
+    return;
+  }
+  packets.resize(std::max(packets.size(), offset + fragment.size()));
+  std::copy_n(fragment.data(), fragment.size(), &packets[offset]);
 }
 
 PacketMask find_missing_packets(const PacketBatch& batch, const RangeSet& received_bytes) {
@@ -36,19 +45,22 @@ void Resequencer::add_fragment(TimePoint now, const ForestData& header, ByteView
   }
   Flow& flow = flows_[header.flow];
   const TimePoint origin_time{Duration(header.origin_time_ns)};
-  update_clock_offset(flow, now - origin_time);
+  const TimePoint arrival_time = now - header.sleep_time_us * 1us;
+  update_clock_offset(flow, arrival_time - origin_time);
   flow.last_fragment_time = now;
 
   const auto [entry, is_new] = flow.batches.try_emplace(header.sequence_number);
   PendingBatch& pending = entry->second;
   if (is_new) {
-    pending = {.batch = allocate_batch(header), .origin_time = origin_time};
+    pending = {.batch = allocate_batch(header), .size = header.batch_size, .origin_time = origin_time};
+    pending.batch->packets.reserve(pending.size);
     timers_.push_back({now + timeout_, header.flow, header.sequence_number});
-  } else if (pending.batch->packets.size() != header.batch_size) {
+  } else if (pending.size != header.batch_size) {
     ++counters_.invalid_datagrams;
     return;
   }
-  std::copy(fragment.begin(), fragment.end(), pending.batch->packets.begin() + header.fragment_offset);
+  store_fragment(header.fragment_offset, fragment, pending.batch->packets);
+  pending.arrival_time = std::max(pending.arrival_time, arrival_time);
   pending.received_bytes.insert(Range{header.fragment_offset, header.fragment_offset + fragment.size()});
 
   if (header.sequence_number < flow.next_sequence_number && pending.is_complete()) release_batch(flow, entry);
@@ -66,6 +78,7 @@ TimePoint Resequencer::poll(TimePoint now) {
 
     ++counters_.forest_timeouts;
     Flow& flow = entry->second;
+    flow.release_time = now;
     while (flow.batches.contains(timer.sequence_number)) release_batch(flow, flow.batches.begin());
     release_consecutive_batches(flow);
   }
@@ -87,6 +100,8 @@ void Resequencer::release_batch(Flow& flow, PendingBatches::iterator entry) {
   const auto& [sequence_number, pending] = *entry;
   if (sequence_number < flow.next_sequence_number) ++counters_.forest_late_batches;
   flow.next_sequence_number = std::max(flow.next_sequence_number, sequence_number + 1);
+  pending.batch->packets.resize(pending.size);
+  pending.batch->release_time = flow.release_time = std::max(flow.release_time, pending.arrival_time);
   if (!pending.is_complete())
     pending.batch->missing_mask = find_missing_packets(*pending.batch, pending.received_bytes);
   handler_(pending.origin_time + *flow.clock_offset + clock_lead_, pending.batch);

@@ -35,10 +35,12 @@ class Resequencer {
  private:
   struct PendingBatch {
     std::shared_ptr<PacketBatch> batch;
+    uint32_t size = 0;
     RangeSet received_bytes;
     TimePoint origin_time;
+    TimePoint arrival_time = kInfinitePast;  ///< Of the last fragment, less its ForestData::sleep_time_us.
 
-    bool is_complete() const { return received_bytes.contains(Range{0, batch->packets.size()}); }
+    bool is_complete() const { return received_bytes.contains(Range{0, size}); }
   };
   using PendingBatches = std::map<uint64_t, PendingBatch>;
   struct Flow {
@@ -46,6 +48,7 @@ class Resequencer {
     PendingBatches batches;
     std::optional<Duration> clock_offset;  ///< The least difference between a batch's arrival and origin times.
     TimePoint last_fragment_time;
+    TimePoint release_time = kInfinitePast;  ///< See PacketBatch.
   };
   struct Timer {
     TimePoint deadline;

@@ -25,6 +25,7 @@ class ForestTest : public testing::Test {
     std::optional<Router> router;
     std::optional<Forest> forest;
     PacketNumbers received;
+    std::vector<TimePoint> release_times;
   };
   struct Datagram {
     MachineIndex source;
@@ -44,8 +45,9 @@ class ForestTest : public testing::Test {
   void start_machine(MachineIndex index) {
     Machine& machine = machines_[index];
     machine.router.emplace(tree_, 1, machine.counters,
-                           [&machine](NodeIndex, const SharedBatch& batch, PacketMask mask) {
+                           [&machine](NodeIndex, const SharedBatch& batch, PacketMask mask, TimePoint) {
                              append_packet_numbers(*batch, mask, machine.received);
+                             machine.release_times.push_back(batch->release_time.value());
                            });
     machine.router->set_groups(tree_.member_nodes[index], {kTestGroup});
     machine.forest.emplace(build_plan(index), ForestParameters{.mtu = kMinPacketSize}, now_, machine.counters,
@@ -57,7 +59,7 @@ class ForestTest : public testing::Test {
   void transmit_output(MachineIndex source, const Output& output) {
     const MachineIndex destination = output.destination.ip.back() - 1;
     // Each pair of machines has its own constant delay.
-    const TimePoint arrival_time = now_ + 1ms * (1 + (source * 7 + destination * 3) % 5);
+    const TimePoint arrival_time = now_ + 1ms * (1 + (source * 7 + destination * 3) % 5) + sleep_time_;
     for (uint32_t index = 0; index < output.batch->get_packet_count(); ++index) {
       const ByteView datagram = output.batch->get_packets(index, 1);
       EXPECT_LE(datagram.size(), kPacketSize);
@@ -74,7 +76,7 @@ class ForestTest : public testing::Test {
         if (!machines_.contains(destination)) continue;
         const Address& address = roster_.members[source].address;
         EXPECT_TRUE(
-            machines_[destination].forest->handle_datagram(now_, address, bytes, decode_envelope(bytes).value()));
+            machines_[destination].forest->handle_datagram(now_, sleep_time_, address, decode_envelope(bytes).value()));
       }
       for (auto& [index, machine] : machines_) {
         machine.forest->poll(now_);
@@ -90,7 +92,7 @@ class ForestTest : public testing::Test {
     const NodeIndex node = scope == FanoutScope::kGroup ? tree_.sender_node : tree_.member_nodes[origin];
     const uint32_t packet_count = duration / 2ms * kPacketsPerBatch;
     for (uint32_t number = 0; number < packet_count; number += kPacketsPerBatch) {
-      machines_.at(origin).forest->originate_batch(now_, {scope, kTestGroup, roster_.members[origin].address, node},
+      machines_.at(origin).forest->originate_batch(now_, 0s, {scope, kTestGroup, roster_.members[origin].address, node},
                                                    kPacketSize,
                                                    make_numbered_packets(number, kPacketsPerBatch, kPacketSize));
       advance_time(2ms);
@@ -113,6 +115,7 @@ class ForestTest : public testing::Test {
   std::multimap<TimePoint, Datagram> network_;
   std::array<uint64_t, 3> site_input_sizes_{};
   double network_loss_ = 0;
+  Duration sleep_time_{};  ///< Each datagram waits this long in the socket of its destination.
   std::mt19937 random_{1};
 };
 
@@ -123,6 +126,22 @@ TEST_F(ForestTest, DeliversInOrderWithBalancedLoad) {
     EXPECT_LT(machine.counters.forest_bytes_sent, (index == 0 ? 2.3 : 1.3) * copy_size);
     EXPECT_EQ(machine.counters.forest_timeouts + machine.counters.forest_reroutes, 0);
   }
+}
+
+TEST_F(ForestTest, ReleaseTimesExcludeTheSleepOfAllDaemonsOnThePath) {
+  const auto measure_release_delays = [&] {
+    for (auto& [index, machine] : machines_) machine.release_times.clear();
+    const TimePoint start_time = now_;
+    expect_delivery_to_all(0);
+    std::vector<int64_t> delays_us;
+    for (const auto& [index, machine] : machines_) {
+      for (const TimePoint time : machine.release_times) delays_us.push_back((time - start_time) / 1us);
+    }
+    return delays_us;
+  };
+  const std::vector<int64_t> expected_delays_us = measure_release_delays();
+  sleep_time_ = 3ms;
+  EXPECT_EQ(measure_release_delays(), expected_delays_us);
 }
 
 TEST_F(ForestTest, SiteGroupStaysInItsSite) {

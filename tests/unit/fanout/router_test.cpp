@@ -52,7 +52,7 @@ class RouterTest : public testing::Test {
   LinkTree tree_ = build_link_tree(make_test_roster(2, 2, 2), 0);
   FanoutCounters counters_;
   std::map<NodeIndex, PacketNumbers> received_;
-  Router router_{tree_, 1, counters_, [this](NodeIndex node, const SharedBatch& batch, PacketMask mask) {
+  Router router_{tree_, 1, counters_, [this](NodeIndex node, const SharedBatch& batch, PacketMask mask, TimePoint) {
                    append_packet_numbers(*batch, mask, received_[node]);
                  }};
 };
