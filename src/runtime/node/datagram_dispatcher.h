@@ -38,6 +38,11 @@ class DatagramDispatcher {
   /// `input_delay` is in the environment while the sink handles this datagram.
   void dispatch_datagram(const Address& source_address, MutableByteView datagram, TimePoint now, Duration input_delay);
   void flush_data();
+  /// Flushes the data, and frees the memory that no transfer uses.
+  void finish_turn() {
+    flush_data();
+    buffers_.release_unused_buffers();
+  }
   /// `connector` gets the connections' signals, instead of the sink.
   void set_connector(DatagramConnector& connector) { connector_ = &connector; }
   /// Describes the datagrams of the last ten minutes that had an unknown key or another wire version.

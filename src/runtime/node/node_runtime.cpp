@@ -197,7 +197,7 @@ std::optional<std::string> NodeRuntime::get_socket_buffer_warning() const {
 
 void NodeRuntime::wait_for_events(TimePoint earliest_time, TimePoint deadline) {
   loop_.run_once_after(earliest_time, deadline);
-  dispatcher_.flush_data();
+  dispatcher_.finish_turn();
 }
 
 void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView datagram) {
