@@ -206,8 +206,9 @@ void Lane::cancel_requests(Candidate& candidate, Range bounds) {
   }
 }
 
-void Lane::cancel_all_requests() {
-  for (Candidate& candidate : router_.get_candidates()) cancel_requests(candidate, {0, kMaxOffset});
+void Lane::cancel_requests(Range bounds) {
+  if (requested_.find_first_overlap(bounds).empty()) return;
+  for (Candidate& candidate : router_.get_candidates()) cancel_requests(candidate, bounds);
 }
 
 void Lane::expedite_query() {

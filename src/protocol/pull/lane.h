@@ -48,7 +48,8 @@ class Lane {
   void handle_corruption(TimePoint now);
   /// Selects the parent, and cancels the requests that are no longer needed or that another node should serve.
   void review_requests(PollTimer& timer);
-  void cancel_all_requests();
+  void cancel_requests(Range bounds);
+  void cancel_all_requests() { cancel_requests({0, kMaxOffset}); }
   /// Makes the next review query the parent.
   void expedite_query();
 

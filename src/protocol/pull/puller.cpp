@@ -81,6 +81,13 @@ void Puller::poll(const CursorDemand& live, const CursorDemand& backfill, PollTi
   if (live_.get_window().empty() && !live.window.empty()) {
     for (Lane& lane : live_.get_lanes()) lane.expedite_query();
   }
+  // The cursors share their connections, so one's late cancellation would void the other's request for the same bytes.
+  if (!backfill.window.empty()) {
+    for (Lane& lane : live_.get_lanes()) lane.cancel_requests(backfill.window);
+  }
+  if (backfill_) {
+    for (Lane& lane : backfill_->get_lanes()) lane.cancel_requests(live.window);
+  }
   live_.poll(live, timer);
   if (!backfill.window.empty()) {
     if (!backfill_) backfill_.emplace(context_, peers_, missing_, site_pacers_, kBackfill);
