@@ -184,9 +184,12 @@ void Lane::review_candidate(Candidate& candidate, TimePoint now) {
   if (!is_parent && !router_.can_wait_at(candidate, now) && (is_overdue || !demand_.is_repair)) {
     refused_.insert({offset, demand_.is_repair ? candidate.requested.get_upper_bound() : 0});
     cancel_requests(candidate, {candidate.holds(offset, now) ? candidate.held.end : 0, kMaxOffset});
-  } else if (is_overdue && !candidate.holds(offset, now)) {
-    const Candidate* holder =
-        find_holder(offset, &candidate, now, [&](const Candidate& other) { return may_bypass_parent(other); });
+  }
+  if (is_overdue) {
+    const Candidate* holder = find_holder(offset, &candidate, now, [&](const Candidate& other) {
+      if (!candidate.holds(offset, now)) return may_bypass_parent(other);
+      return other.get_distance() < candidate.get_distance() && !other.is_penalized(now);
+    });
     if (holder) cancel_requests(candidate, holder->held);
   }
   // The node has become slower since it was given these requests.
