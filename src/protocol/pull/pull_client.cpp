@@ -31,7 +31,7 @@ bool PullClient::poll(const ServedLog& log, PollTimer& timer) {
 
 uint64_t PullClient::send_record(const ServedLog& log, uint64_t max_size) {
   // The first records are small, since the path's rate is not yet known.
-  max_size = std::max(std::min({max_size, record_size_, sent_size_ / 8}), kMinRecordSize);
+  max_size = std::max(std::min({max_size, path_rate_.get_byte_count(kRecordDuration), sent_size_ / 8}), kMinRecordSize);
   if (context_.self == kSenderIndex) has_drained_ |= connection_->get_undelivered_size() < kMinRecordSize / 4;
   const uint64_t previous_size = sent_size_;
   while (sent_size_ == previous_size && can_send()) is_reading_ = !send_next_range(log, max_size);
@@ -161,11 +161,11 @@ bool PullClient::send_next_range(const ServedLog& log, uint64_t max_size) {
 
 void PullClient::update_record_size(TimePoint now) {
   blocked_duration_ += std::max<Duration>(now - block_time_, 0s);
+  backlog_.update(!ready_.empty() || !connection_->is_writable(), now);
   block_time_ = connection_->is_writable() ? kInfiniteFuture : now;
   if (sent_size_ == sampled_size_ || now - sample_time_ < 4 * kRecordDuration) return;
-  const Rate path_rate = Rate::from_bytes(sent_size_ - std::exchange(sampled_size_, sent_size_),
-                                          std::exchange(blocked_duration_, 0s) + 1us);
-  record_size_ = std::min(path_rate.get_byte_count(kRecordDuration), kMaxRecordPayloadSize);
+  path_rate_ = Rate::from_bytes(sent_size_ - std::exchange(sampled_size_, sent_size_),
+                                std::exchange(blocked_duration_, 0s) + 1us);
   sample_time_ = now;
 }
 

@@ -125,10 +125,14 @@ bool PullServer::is_full(MemberIndex origin, StripeIndex stripe, TimePoint now) 
 
 // A client of another stripe may have asked for just a few bytes, so it counts only if this stripe has no other.
 Offset PullServer::find_served_end(MemberIndex origin, StripeIndex stripe, TimePoint now) const {
+  const auto own = std::ranges::find(clients_, origin, &PullClient::get_member);
+  const Rate own_rate = own == clients_.end() ? Rate{} : own->get_path_rate();
   std::pair<bool, Offset> best;
   for (const PullClient& client : clients_) {
     const std::optional<MemberIndex> member = client.get_member();
-    if (member && member != origin && compute_distance(context_, *member) > Distance::kHost)
+    // Such a client may have come far while this node's uplink was less loaded.
+    const bool is_as_slow = client.is_backlogged(now) && client.get_path_rate() * 0.5 < own_rate;
+    if (member && member != origin && compute_distance(context_, *member) > Distance::kHost && !is_as_slow)
       best = std::max(best, {client.is_fetching(stripe, now), client.get_served_end()});
   }
   return best.second;
