@@ -52,4 +52,5 @@ def test_only_holder_keeps_its_bytes_through_a_transient_read_error(start_cluste
     cluster.start_receivers()
 
     assert run_tail(cluster, receiver)[:2] == (0, content)
-    assert not list(directory.glob("*.unreadable.*"))
+    # The restored bytes are readable before their sync, after which the original is removed.
+    wait_until(lambda: not list(directory.glob("*.unreadable.*")), "the original is removed")
