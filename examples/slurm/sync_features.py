@@ -35,10 +35,10 @@ def list_member_features(member: dict[str, Any]) -> set[str]:
     return features
 
 
-def query_open_gates(roster_path: str, key_path: str) -> dict[str, set[str]]:
+def query_open_gates(roster_path: str, key_path: str, *options: str) -> dict[str, set[str]]:
     """Returns the features of each member that answers."""
-    output = subprocess.check_output(["treecast", "inventory", "--roster", roster_path, "--key", key_path, "--json"])
-    members = json.loads(output)["members"]
+    command = ["treecast", "inventory", "--roster", roster_path, "--key", key_path, "--json", *options]
+    members = json.loads(subprocess.check_output(command))["members"]
     return {member["name"]: list_member_features(member) for member in members if member["reachable"]}
 
 
@@ -131,13 +131,16 @@ def main() -> None:
     parser.add_argument("--roster", required=True, help="the CSV of the members")
     parser.add_argument("--key", required=True, help="a copy of receiver.key")
     parser.add_argument("--interval", type=float, default=30, help="seconds between batches (default: 30)")
+    parser.add_argument("--sites", help="the TOML that names the sites' gateways")
+    parser.add_argument("--site", help="this host's site (default: by address)")
     arguments = parser.parse_args()
+    site_options = [f"--{name}={value}" for name in ("sites", "site") if (value := getattr(arguments, name))]
     logging.basicConfig(level=logging.INFO, format="%(message)s")
 
     previous_pairs: set[tuple[str, str]] = set()
     while True:
         try:
-            open_gates = query_open_gates(arguments.roster, arguments.key)
+            open_gates = query_open_gates(arguments.roster, arguments.key, *site_options)
             nodes = read_nodes()
             previous_pairs &= list_active_pairs(nodes)  # `scontrol reconfigure` clears the features.
             update_nodes(nodes, open_gates)

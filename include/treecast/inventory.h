@@ -22,6 +22,8 @@ struct InventoryOptions {
   std::string name;                ///< Selects one dataset or stream. Empty for all.
   std::stop_token stop_token;      ///< A stop request ends the query; members that have not answered are unreachable.
   std::chrono::nanoseconds max_lag = kDefaultMaxLag;  ///< See StreamInventory::lagging.
+  std::filesystem::path sites_file;                   ///< Names the gateways through which sites are reached.
+  std::string site;                                   ///< This host's. Empty infers it from the address.
 };
 
 struct VersionInventory {

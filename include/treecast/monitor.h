@@ -17,6 +17,8 @@ struct MonitorOptions {
   std::string metrics_address;            ///< "host:port" or "[v6]:port".
   std::chrono::nanoseconds inventory_interval = std::chrono::seconds(30);
   std::chrono::nanoseconds max_lag = kDefaultMaxLag;  ///< See StreamInventory::lagging.
+  std::filesystem::path sites_file;                   ///< See InventoryOptions.
+  std::string site;
 };
 
 /// Serves the live page and the metrics of every transfer in a state directory, and of the fleet's inventory.

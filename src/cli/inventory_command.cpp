@@ -35,6 +35,7 @@ void add_inventory_command(CLI::App& application) {
   command.add_option("NAME", arguments->options.name, "A dataset or stream (default: all)")->type_name("");
   add_file_option(command, "--roster", arguments->options.roster_file, "CSV of the members")->required();
   add_file_option(command, "--key", arguments->options.key_file, "sender.key or receiver.key")->required();
+  add_site_options(command, arguments->options.sites_file, arguments->options.site);
   add_version_option(command, arguments->expected_label,
                      "Exit with 1 unless every member answers and has an open gate for this label, with one checksum",
                      "--expect");

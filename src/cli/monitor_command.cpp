@@ -15,6 +15,7 @@ void add_monitor_command(CLI::App& application) {
   const auto options = std::make_shared<MonitorOptions>();
   add_file_option(command, "--roster", options->roster_file, "CSV of the members")->required();
   add_file_option(command, "--key", options->key_file, "sender.key or receiver.key")->required();
+  add_site_options(command, options->sites_file, options->site);
   add_address_option(command, "--metrics", options->metrics_address, "Serve the page at / and metrics at /metrics")
       ->required();
   add_state_directory_option(command, options->state_directory);

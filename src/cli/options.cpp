@@ -37,6 +37,11 @@ CLI::Option* add_data_directory_option(CLI::App& command, std::filesystem::path&
   return add_directory_option(command, "--data-dir", target, "The receiver's data directory");
 }
 
+void add_site_options(CLI::App& command, std::filesystem::path& sites_file, std::string& site) {
+  add_file_option(command, "--sites", sites_file, "TOML with each site's ingress-rate, upstream and gateways");
+  command.add_option("--site", site, "This host's site in the roster (default: by address)")->type_name("NAME");
+}
+
 CLI::Option* add_state_directory_option(CLI::App& command, std::filesystem::path& target) {
   return add_directory_option(command, "--state-dir", target,
                               "The sender's state directory (default: ~/.local/state/treecast)");

@@ -32,6 +32,8 @@ CLI::Option* add_directory_option(CLI::App& command, const std::string& name, st
                                   const std::string& description);
 CLI::Option* add_data_directory_option(CLI::App& command, std::filesystem::path& target);
 CLI::Option* add_state_directory_option(CLI::App& command, std::filesystem::path& target);
+/// Adds --sites and --site.
+void add_site_options(CLI::App& command, std::filesystem::path& sites_file, std::string& site);
 
 /// `target` receives bits per second.
 CLI::Option* add_rate_option(CLI::App& command, const std::string& name, auto& target, const std::string& description) {

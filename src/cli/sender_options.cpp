@@ -38,8 +38,6 @@ void add_network_options(CLI::App& command, SenderOptions& options) {
   command.add_option("--ttl", options.ttl, "Multicast hop limit (default: 16)")->type_name("N");
   command.add_option("--dscp", options.dscp, "DSCP of the transfer's packets (default: 0)")->type_name("N");
   command.add_option("--mtu", options.mtu, "Largest IP packet (default: the route's MTU)")->type_name("BYTES");
-  command.add_option("--site", options.site, "The sender's site in the roster (default: by address)")
-      ->type_name("NAME");
   const auto assign_chaining = [&options](int64_t value) {
     options.chains_sites = value > 0;
     options.has_independent_sites = value <= 0;
@@ -78,7 +76,7 @@ void add_sender_options(CLI::App& command, SenderOptions& options) {
     command.add_flag("--force-roster", options.forces_roster, "Accept --roster without a majority of the previous one");
   }
   add_file_option(command, "--roster", options.roster_file, "CSV with the columns name,address,site,rack")->required();
-  add_file_option(command, "--sites", options.sites_file, "TOML with each site's ingress-rate, upstream and gateways");
+  add_site_options(command, options.sites_file, options.site);
   add_file_option(command, "--key", options.key_file, "sender.key")->required();
   add_state_directory_option(command, options.state_directory);
   add_file_option(command, "--report", options.report_file, "Write the JSON report to this file");

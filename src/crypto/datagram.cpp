@@ -113,7 +113,9 @@ void DatagramSealer::seal(MutableByteView datagram, HeaderForm form) {
   }
   session_->byte_count += datagram.size();
   if (form != HeaderForm::kShort) {
-    datagram[0] = form == HeaderForm::kLong ? kWireVersion : kInventoryVersion;
+    datagram[0] = form == HeaderForm::kLong       ? kWireVersion
+                  : form == HeaderForm::kEnvelope ? kEnvelopeVersion
+                                                  : kInventoryVersion;
     store_little_endian(key_id_, &datagram[kKeyIdOffset]);
     std::copy(session_->id.begin(), session_->id.end(), &datagram[kSessionIdOffset]);
   } else {
@@ -218,7 +220,8 @@ OpenResult DatagramOpener::open(MutableByteView datagram) {
     result.plaintext = get_payload(datagram, HeaderForm::kShort);
     return result;
   }
-  if (datagram[0] == kWireVersion || datagram[0] == kInventoryVersion) return open_long(datagram);
+  if (datagram[0] == kWireVersion || datagram[0] == kInventoryVersion || datagram[0] == kEnvelopeVersion)
+    return open_long(datagram);
   const bool has_known_key = std::ranges::count(key_ids_, load_little_endian<uint16_t>(&datagram[kKeyIdOffset])) > 0;
   return {has_known_key ? OpenStatus::kUnknownVersion : OpenStatus::kAuthenticationFailed};
 }

@@ -20,6 +20,7 @@
 namespace treecast {
 
 constexpr uint8_t kWireVersion = 5;
+constexpr uint8_t kEnvelopeVersion = 126;
 constexpr uint8_t kInventoryVersion = 127;
 constexpr size_t kDatagramHeaderSize = 19;
 constexpr size_t kDatagramTagSize = 16;
@@ -32,6 +33,7 @@ enum class HeaderForm : uint8_t {
   kLong,
   kShort,
   kInventory,  ///< A long header with kInventoryVersion, which every release seals and opens in this way.
+  kEnvelope,   ///< A long header with kEnvelopeVersion. See wire/tunnel_envelope.h.
 };
 
 constexpr size_t get_header_size(HeaderForm form) {

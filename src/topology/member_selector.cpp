@@ -42,7 +42,12 @@ std::shared_ptr<const Topology> restrict_topology(const Topology& topology, cons
   const std::vector<RosterRow> all_rows = roster.list_rows();
   std::vector<RosterRow> rows;
   for (MemberIndex index = 0; index < all_rows.size(); ++index) {
-    if (members.contains_value(index)) rows.push_back(all_rows[index]);
+    if (!members.contains_value(index)) continue;
+    RosterRow& row = rows.emplace_back(all_rows[index]);
+    for (const MemberIndex gateway : roster.get_gateways(roster.members[index].site)) {
+      if (!members.contains_value(gateway) && roster.members[gateway].has_address())
+        row.omitted_gateways.push_back(roster.members[gateway].address);
+    }
   }
   Roster subset = build_roster(std::move(rows));
   PlanParameters parameters = topology.parameters;

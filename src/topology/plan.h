@@ -37,6 +37,7 @@ struct OrderPosition {
 /// Each stripe enters each site, rack and host once. With the default max_children and at least two stripes, no host
 /// has more than stripe_count children on other hosts, summed over the stripes. The exception is a sender's site that
 /// feeds several remote sites: its hosts share stripe_count more children for each remote site after the first.
+/// A site that has gateways receives and passes on each stripe at one of them, whatever load that gives them.
 class Plan {
  public:
   /// Throws UsageError if stripe_count or sender_site is out of range.

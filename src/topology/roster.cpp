@@ -26,11 +26,12 @@ struct EncodedMember {
 /// After the members come the optional columns in ascending order, each as this tag and its values. A column that no
 /// member uses is omitted, so that it does not change the roster's digest.
 enum class OptionalColumn : uint8_t {
-  kArchives = 1,   ///< A RangeSet of member indexes.
-  kPublicKeys,     ///< A RangeSet of member indexes, and the key of each.
-  kGateways,       ///< A RangeSet of member indexes.
-  kUpstreamSites,  ///< Roster::upstream_sites.
-  kMaxValue = kUpstreamSites
+  kArchives = 1,     ///< A RangeSet of member indexes.
+  kPublicKeys,       ///< A RangeSet of member indexes, and the key of each.
+  kGateways,         ///< A RangeSet of member indexes.
+  kUpstreamSites,    ///< Roster::upstream_sites.
+  kOmittedGateways,  ///< Roster::omitted_gateways.
+  kMaxValue = kOmittedGateways
 };
 
 void encode_optional_columns(const Roster& roster, Encoder& encoder) {
@@ -48,6 +49,17 @@ void encode_optional_columns(const Roster& roster, Encoder& encoder) {
   for (const MemberIndex gateway : roster.gateways) gateways.insert_value(gateway);
   if (!gateways.empty()) encoder(OptionalColumn::kGateways, gateways);
   if (!roster.upstream_sites.empty()) encoder(OptionalColumn::kUpstreamSites, roster.upstream_sites);
+  if (!roster.omitted_gateways.empty()) encoder(OptionalColumn::kOmittedGateways, roster.omitted_gateways);
+}
+
+bool decode_omitted_gateways(Decoder& decoder, std::vector<RosterRow>& rows) {
+  std::vector<std::vector<Address>> gateways;
+  decoder(gateways);
+  size_t site = 0;
+  for (size_t index = 0; index < rows.size() && site < gateways.size(); ++index) {
+    if (index == 0 || rows[index].site != rows[index - 1].site) rows[index].omitted_gateways = gateways[site++];
+  }
+  return site > 0 && site == gateways.size() && !gateways.back().empty();
 }
 
 bool decode_upstream_sites(Decoder& decoder, std::vector<RosterRow>& rows) {
@@ -102,6 +114,9 @@ bool decode_optional_columns(Decoder& decoder, std::vector<RosterRow>& rows) {
       }
       case OptionalColumn::kUpstreamSites:
         if (rows.empty() || !decode_upstream_sites(decoder, rows)) return false;
+        break;
+      case OptionalColumn::kOmittedGateways:
+        if (!decode_omitted_gateways(decoder, rows)) return false;
         break;
     }
   }
@@ -161,6 +176,10 @@ void append_member(Roster& roster, RosterRow row) {
   }
   if (row.is_gateway) roster.gateways.push_back(static_cast<MemberIndex>(roster.members.size()));
   if (is_new_site) roster.site_names.push_back(std::move(row.site));
+  if (!row.omitted_gateways.empty()) {
+    roster.omitted_gateways.resize(roster.site_names.size());
+    roster.omitted_gateways.back() = std::move(row.omitted_gateways);
+  }
   if (is_new_rack) roster.rack_names.push_back(std::move(row.rack));
   roster.members.push_back({.name = std::move(row.name),
                             .address = row.address,
@@ -203,6 +222,14 @@ std::span<const MemberIndex> Roster::get_gateways(uint32_t site) const {
   return std::ranges::equal_range(gateways, site, {}, [&](MemberIndex gateway) { return members[gateway].site; });
 }
 
+std::vector<Address> Roster::list_gateway_addresses(uint32_t site) const {
+  std::vector<Address> addresses = site < omitted_gateways.size() ? omitted_gateways[site] : std::vector<Address>();
+  for (const MemberIndex gateway : get_gateways(site)) {
+    if (members[gateway].has_address()) addresses.push_back(members[gateway].address);
+  }
+  return addresses;
+}
+
 std::optional<std::string> Roster::describe_upstream_cycle(uint32_t site) const {
   std::string path = fmt::format("{:?}", site_names[site]);
   std::optional<uint32_t> next = find_upstream_site(site);
@@ -225,6 +252,7 @@ std::vector<RosterRow> Roster::list_rows() const {
                     .public_key = find_public_key(static_cast<MemberIndex>(rows.size())),
                     .is_gateway = member.is_gateway});
     if (const auto upstream = find_upstream_site(member.site)) rows.back().upstream_site = site_names[*upstream];
+    if (member.site < omitted_gateways.size()) rows.back().omitted_gateways = omitted_gateways[member.site];
   }
   for (const auto& [member, error] : address_errors) rows[member].address_error = error;
   return rows;

@@ -54,6 +54,7 @@ struct RosterRow {
   std::optional<MemberKey> public_key;
   bool is_gateway = false;
   std::optional<std::string> upstream_site;  ///< Equal in all rows of a site. Has no effect unless a row is in it.
+  std::vector<Address> omitted_gateways;     ///< Of its site; one row suffices. See Roster.
 };
 
 /// The receivers of a transfer, sorted by site, rack, position and address, so that row order has no effect and each
@@ -68,6 +69,8 @@ struct Roster {
   std::vector<std::optional<MemberKey>> public_keys;    ///< By member. May end with the last one that has a key.
   std::vector<MemberIndex> gateways;                    ///< Sorted.
   std::vector<std::optional<uint32_t>> upstream_sites;  ///< By site. Empty if no site has one.
+  /// By site, the gateways that --only has not selected. They still forward. Ends with the last site that has one.
+  std::vector<std::vector<Address>> omitted_gateways;
 
   std::optional<MemberIndex> find_member(std::string_view name) const;
   std::optional<MemberKey> find_public_key(MemberIndex member) const {
@@ -76,6 +79,8 @@ struct Roster {
   RangeSet list_keyed_members() const;
   /// The only members that may talk across the site's boundary. Empty if all may.
   std::span<const MemberIndex> get_gateways(uint32_t site) const;
+  /// Includes the omitted gateways, and skips those without an address.
+  std::vector<Address> list_gateway_addresses(uint32_t site) const;
   /// The site that supplies `site`, if --sites names one.
   std::optional<uint32_t> find_upstream_site(uint32_t site) const {
     return upstream_sites.empty() ? std::nullopt : upstream_sites[site];

@@ -18,6 +18,10 @@ ScopeTree::ScopeTree(const Roster& roster)
     : member_count_(static_cast<uint32_t>(roster.members.size())), containers_(member_count_, kNoScope) {
   TREECAST_CHECK(member_count_ > 0);
   add_scope(roster, 0, member_count_);
+  for (uint32_t site = 0; site < roster.site_names.size(); ++site) {
+    const std::span<const MemberIndex> gateways = roster.get_gateways(site);
+    if (!gateways.empty()) site_gateways_.emplace_back(gateways.begin(), gateways.end());
+  }
 }
 
 ScopeIndex ScopeTree::add_scope(const Roster& roster, MemberIndex begin, MemberIndex end) {

@@ -35,6 +35,8 @@ class ScopeTree {
   uint32_t get_host_count(ScopeIndex scope) const { return is_member(scope) ? 1 : get_group(scope).host_count; }
   /// Returns kNoScope for the outermost scope.
   ScopeIndex get_container(ScopeIndex scope) const { return containers_[scope]; }
+  /// For each site that has gateways, those members.
+  const std::vector<std::vector<MemberIndex>>& get_site_gateways() const { return site_gateways_; }
   /// The direct parts of all groups, each group's in roster order.
   const std::vector<ScopeIndex>& get_parts() const { return parts_; }
 
@@ -45,6 +47,7 @@ class ScopeTree {
   std::vector<Group> groups_;
   std::vector<ScopeIndex> containers_;
   std::vector<ScopeIndex> parts_;
+  std::vector<std::vector<MemberIndex>> site_gateways_;
 };
 
 /// One stripe's tree. The stripe ranks the parts of each group, and enters the group through the part of rank 0.

@@ -3,6 +3,9 @@
 // The bound k therefore passes from the fleet down to every site, rack, host and member, whatever their sizes.
 //
 // The first pass distributes the degrees top-down. The second connects each stripe's tree with exactly those degrees.
+//
+// The stripes of a site with gateways rotate over them. Each part that holds the stripe's gateway is the first head of
+// its group, with a degree above the site's. The stripe then enters the site there, and all its edges leave from there.
 
 #include "topology/tree_builder.h"
 
@@ -27,6 +30,7 @@ class TreeBuilder {
                                          std::vector<MemberIndex>(scopes.get_member_count())}) {}
 
   std::vector<StripeTree> build_trees() && {
+    find_gateway_parts();
     for (ScopeIndex scope = scopes_.get_member_count(); scope < scopes_.get_scope_count(); ++scope) {
       distribute_degrees(scope);
     }
@@ -49,6 +53,50 @@ class TreeBuilder {
              std::tie(other.is_fragment, other.capacity, other.preference);
     }
   };
+
+  /// The part of a group that holds a stripe's gateway.
+  struct GatewayPart {
+    uint32_t part_index = 0;
+    ScopeIndex site = kNoScope;
+    int64_t degree = 0;  ///< Reserved for it.
+  };
+
+  void find_gateway_parts() {
+    for (const std::vector<MemberIndex>& gateways : scopes_.get_site_gateways()) {
+      for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) {
+        std::vector<ScopeIndex> path{gateways[stripe % gateways.size()]};
+        for (ScopeIndex scope = scopes_.get_container(path.back());
+             scope != kNoScope && scopes_.get_group(scope).level != ScopeTree::Level::kFleet;
+             scope = scopes_.get_container(scope)) {
+          path.push_back(scope);
+        }
+        for (size_t index = 1; index < path.size(); ++index) {
+          const std::span<const ScopeIndex> parts = get_parts(scopes_.get_group(path[index]));
+          const auto part_index = static_cast<uint32_t>(std::ranges::find(parts, path[index - 1]) - parts.begin());
+          gateway_parts_[path[index]][stripe] = {part_index, path.back()};
+        }
+      }
+    }
+  }
+
+  const GatewayPart* find_gateway_part(StripeIndex stripe, ScopeIndex scope) const {
+    const auto group = gateway_parts_.find(scope);
+    return group == gateway_parts_.end() || !group->second.contains(stripe) ? nullptr : &group->second.at(stripe);
+  }
+
+  /// Divides the capacity of each part among the stripes whose gateway it holds, so that it heads few others.
+  void reserve_gateway_degrees(ScopeIndex scope, std::vector<PartCapacity>& parts) {
+    if (!gateway_parts_.contains(scope)) return;
+    std::map<uint32_t, int64_t> stripe_counts;
+    for (const auto& [stripe, gateway] : gateway_parts_[scope]) ++stripe_counts[gateway.part_index];
+    for (auto& [stripe, gateway] : gateway_parts_[scope]) {
+      int64_t& capacity = parts[gateway.part_index].capacity;
+      const int64_t share = std::min(capacity / stripe_counts[gateway.part_index]--, max_degree_);
+      gateway.degree =
+          std::min<int64_t>(std::max<int64_t>(share, degrees_[stripe][gateway.site] + 1), count_edges(stripe, scope));
+      capacity -= gateway.degree;
+    }
+  }
 
   std::span<const ScopeIndex> get_parts(const ScopeTree::Group& group) const {
     return std::span(scopes_.get_parts()).subspan(group.part_offset, group.part_count);
@@ -102,14 +150,16 @@ class TreeBuilder {
   void distribute_degrees(ScopeIndex scope) {
     const ScopeTree::Group& group = scopes_.get_group(scope);
     std::vector<PartCapacity> parts = compute_capacities(scope);
+    reserve_gateway_degrees(scope, parts);
     for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) {
+      const GatewayPart* const gateway = find_gateway_part(stripe, scope);
       std::priority_queue<PartCapacity> queue;
       for (PartCapacity& part : parts) {
         part.preference = compute_preference(stripe, group, part.part_index);
-        if (!is_sender_site(group, part)) queue.push(part);
+        if (!is_sender_site(group, part) && !(gateway && gateway->part_index == part.part_index)) queue.push(part);
       }
       const std::vector<PartCapacity> heads = select_heads(stripe, scope, queue);
-      for (const PartCapacity head : heads) parts[head.part_index] = head;
+      for (const PartCapacity head : std::span(heads).subspan(gateway ? 1 : 0)) parts[head.part_index] = head;
       rank_parts(stripe, group, heads);
     }
   }
@@ -127,11 +177,14 @@ class TreeBuilder {
     const ScopeTree::Group& group = scopes_.get_group(scope);
     std::vector<PartCapacity> heads;
     int64_t edge_count = count_edges(stripe, scope);
+    const GatewayPart* const gateway = find_gateway_part(stripe, scope);
+    const auto is_gateway = [&](PartCapacity part) { return gateway && gateway->part_index == part.part_index; };
     const auto add_head = [&](PartCapacity part, int64_t target_degree) {
       // The degree limit takes precedence over the capacity: the other parts must be able to supply the rest.
       const int64_t min_degree =
           std::max<int64_t>(edge_count - max_degree_ * (group.part_count - 1 - std::ssize(heads)), 1);
-      const int64_t degree = std::min({edge_count, max_degree_, std::max(target_degree, min_degree)});
+      const int64_t max_degree = is_gateway(part) ? edge_count : max_degree_;
+      const int64_t degree = std::min({edge_count, max_degree, std::max(target_degree, min_degree)});
       degrees_[stripe][get_parts(group)[part.part_index]] = static_cast<uint32_t>(degree);
       edge_count -= degree;
       const int64_t capacity = part.capacity - degree;
@@ -142,6 +195,7 @@ class TreeBuilder {
     if (group.level == ScopeTree::Level::kFleet) {
       add_head({0, parameters_.sender_site}, parameters_.chain_sites ? 1 : edge_count);
     }
+    if (gateway) add_head({0, gateway->part_index}, gateway->degree);
     std::vector<PartCapacity> candidates;
     int64_t reserved_count = 0;
     for (; !queue.empty() && (queue.top().is_fragment || get_expiring_capacity(stripe, queue.top()) > 0); queue.pop()) {
@@ -164,8 +218,8 @@ class TreeBuilder {
     }
 
     const auto get_priority = [&](PartCapacity head) {
-      return std::tuple(is_sender_site(group, head), degrees_[stripe][get_parts(group)[head.part_index]],
-                        head.preference);
+      return std::tuple(is_sender_site(group, head) || is_gateway(head),
+                        degrees_[stripe][get_parts(group)[head.part_index]], head.preference);
     };
     std::sort(heads.begin(), heads.end(),
               [&](PartCapacity left, PartCapacity right) { return get_priority(left) > get_priority(right); });
@@ -211,7 +265,8 @@ class TreeBuilder {
   const ScopeTree& scopes_;
   const PlanParameters& parameters_;
   int64_t max_degree_;
-  std::vector<std::vector<uint32_t>> degrees_;  ///< By stripe and scope index.
+  std::vector<std::vector<uint32_t>> degrees_;                              ///< By stripe and scope index.
+  std::map<ScopeIndex, std::map<StripeIndex, GatewayPart>> gateway_parts_;  ///< By group.
   std::vector<StripeTree> trees_;
   std::vector<MemberIndex> slots_;  ///< A member appears once for each child that it has yet to get.
 };

@@ -301,6 +301,10 @@ class Network:
         device = self._get_taps(site)[1]
         return int(self._switch.run_script(f"cat /sys/class/net/{device}/statistics/tx_bytes"))
 
+    def get_site_ports(self, site: str) -> tuple[Namespace, str, str]:
+        """Returns the namespace and the devices that receive the packets into and out of `site`."""
+        return self._switch, *self._get_taps(site)
+
     def close(self) -> None:
         """May be called more than once."""
         atexit.unregister(self.close)

@@ -92,7 +92,7 @@ class FallbackConnector::RacingConnection final : public Connection {
   }
 
   void start_first_attempt(TimePoint now) {
-    const std::optional<bool> is_permitted = connector_.may_use_preferred_();
+    const std::optional<bool> is_permitted = connector_.may_use_preferred_(address_);
     if (!is_permitted.has_value()) return;
     if (*is_permitted) attempts_[0] = connector_.preferred_.open_connection(address_, service_);
     enter_stage(Stage::kFirstAttempt, now + kFallbackDelay);

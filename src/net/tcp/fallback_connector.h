@@ -18,7 +18,8 @@ class FallbackConnector final : public Connector {
   static constexpr Duration kFallbackDelay = 250ms;
 
   /// `may_use_preferred` returns nullopt while that is unknown. New connections wait meanwhile.
-  FallbackConnector(Connector& preferred, Connector& fallback, std::function<std::optional<bool>()> may_use_preferred)
+  FallbackConnector(Connector& preferred, Connector& fallback,
+                    std::function<std::optional<bool>(const Address&)> may_use_preferred)
       : preferred_(preferred), fallback_(fallback), may_use_preferred_(std::move(may_use_preferred)) {}
 
   std::unique_ptr<Connection> open_connection(const Address& address, const Service& service) override;
@@ -34,7 +35,7 @@ class FallbackConnector final : public Connector {
 
   Connector& preferred_;
   Connector& fallback_;
-  std::function<std::optional<bool>()> may_use_preferred_;
+  std::function<std::optional<bool>(const Address&)> may_use_preferred_;
   std::set<RacingConnection*> undecided_connections_;
   uint64_t fallback_count_ = 0;
 };

@@ -6,6 +6,7 @@
 #include "protocol/head/announcer.h"
 #include "protocol/pull/pull_service.h"
 #include "protocol/stream/archives.h"
+#include "topology/site_boundary.h"
 
 namespace treecast {
 namespace {
@@ -41,17 +42,37 @@ void LaneRouter::add_candidate(MemberIndex node, CandidateKind kind) {
        .is_earlier = node == kSenderIndex || context_.topology->plan.precedes(stripe_, node, context_.self)});
 }
 
+void LaneRouter::add_direct_candidate(MemberIndex node, CandidateKind kind) {
+  const Topology& topology = *context_.topology;
+  if (node != kSenderIndex && node >= context_.get_member_count()) return;
+  if (may_talk_directly(topology, context_.self, node)) return add_candidate(node, kind);
+  if (!may_leave_site(topology, context_.self)) return;
+  for (const MemberIndex gateway : topology.roster.get_gateways(context_.get_site(node))) add_candidate(gateway, kind);
+}
+
+void LaneRouter::add_forwarded_candidates() {
+  const Topology& topology = *context_.topology;
+  if (topology.roster.gateways.empty() || std::exchange(has_forwarded_candidates_, true)) return;
+  for (const MemberIndex node : topology.plan.get_backup_parents(stripe_, context_.self)) {
+    if (may_talk_directly(topology, context_.self, node) || find_candidate(node)) continue;
+    add_candidate(node, CandidateKind::kNeighbour);
+    candidates_.back().is_forwarded = true;
+  }
+}
+
 void LaneRouter::add_candidates(CandidateKind kind) {
   const Plan& plan = context_.topology->plan;
   if (!added_kind_) {
     for (const MemberIndex node : plan.get_backup_parents(stripe_, context_.self))
-      add_candidate(node, CandidateKind::kPredecessor);
+      add_direct_candidate(node, CandidateKind::kPredecessor);
+    for (const MemberIndex gateway : context_.topology->roster.get_gateways(context_.get_site(context_.self)))
+      add_candidate(gateway, CandidateKind::kPeer);
     for (StripeIndex stripe = 0; stripe < plan.get_stripe_count(); ++stripe)
       add_candidate(plan.get_parent(stripe, context_.self), CandidateKind::kPeer);
     added_kind_ = CandidateKind::kPeer;
   }
   if (*added_kind_ >= kind) return;
-  for (const MemberIndex node : find_neighbours(*context_.topology, context_.self)) add_candidate(node, kind);
+  for (const MemberIndex node : find_neighbours(*context_.topology, context_.self)) add_direct_candidate(node, kind);
   added_kind_ = kind;
 }
 
@@ -78,9 +99,9 @@ Candidate* LaneRouter::handle_holdings(MemberIndex node, const StripeHoldings& h
   });
   candidate->reply_time = now;
   if (!holdings.importers.empty() || !detours.empty()) add_candidates(CandidateKind::kPeer);
-  if (!detours.empty() && state_ == State::kSearching) add_candidate(detours.front(), CandidateKind::kNeighbour);
+  if (!detours.empty() && state_ == State::kSearching) add_direct_candidate(detours.front(), CandidateKind::kNeighbour);
   for (const uint64_t importer : holdings.importers)
-    add_candidate(static_cast<MemberIndex>(importer), CandidateKind::kPeer);
+    add_direct_candidate(static_cast<MemberIndex>(importer), CandidateKind::kPeer);
   return candidate;
 }
 
@@ -198,6 +219,7 @@ void LaneRouter::poll(const Need& need, Urgency urgency, PollTimer& timer) {
   select_parent(need.offset, urgency, timer.now);
   const bool is_searching = urgency == Urgency::kStarved || (state_ == State::kSearching && urgency != Urgency::kIdle);
   if (is_searching) add_candidates(CandidateKind::kNeighbour);
+  if (urgency == Urgency::kStarved) add_forwarded_candidates();
   for (Candidate& candidate : candidates_) {
     std::optional<Duration> interval = get_query_interval(candidate, urgency, timer.now);
     if (!interval) continue;
@@ -246,7 +268,8 @@ std::optional<Duration> LaneRouter::get_query_interval(const Candidate& candidat
 // fleet's size. The first racks and sites count as first too, because all earlier hosts may have failed together.
 bool LaneRouter::draw_sender_query() const {
   const OrderPosition position = context_.topology->plan.compute_position(stripe_, context_.self);
-  const Distance distance = candidates_.front().get_distance();
+  const bool is_gateway = context_.topology->roster.members[context_.self].is_gateway;
+  const Distance distance = is_gateway ? Distance::kRemote : candidates_.front().get_distance();
   const uint32_t index = distance > Distance::kSite    ? position.site_index
                          : distance == Distance::kSite ? position.rack_index
                                                        : position.host_index;

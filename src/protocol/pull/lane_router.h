@@ -18,7 +18,8 @@ enum class CandidateKind : uint8_t {
 struct Candidate {
   Peer& peer;
   CandidateKind kind = CandidateKind::kNeighbour;
-  bool is_earlier = false;  ///< In the stripe's order.
+  bool is_earlier = false;    ///< In the stripe's order.
+  bool is_forwarded = false;  ///< Its data would pass through a gateway in envelopes, which is the last resort.
 
   std::optional<StripeRoute> route;  ///< Unset until the node has answered.
   Range held;                        ///< It holds the stripe's bytes in this range.
@@ -42,7 +43,7 @@ struct Candidate {
   bool holds(Offset offset, TimePoint now) const { return held.contains(offset) && is_usable(now); }
   bool is_penalized(TimePoint now) const { return now < penalty_end; }
   /// Others are preferred.
-  bool is_demoted(TimePoint now) const { return is_behind || is_penalized(now); }
+  bool is_demoted(TimePoint now) const { return is_behind || is_forwarded || is_penalized(now); }
   /// Each further penalty is twice as long.
   void penalize(Duration first_penalty, TimePoint now);
 };
@@ -98,7 +99,11 @@ class LaneRouter {
   };
 
   void add_candidate(MemberIndex node, CandidateKind kind);
+  /// Adds the gateways of the node's site instead, if only they may talk to this member.
+  void add_direct_candidate(MemberIndex node, CandidateKind kind);
   void add_candidates(CandidateKind kind);
+  /// For a site whose gateways run, but cannot supply it, as with full disks.
+  void add_forwarded_candidates();
   void select_parent(Offset needed_offset, Urgency urgency, TimePoint now);
   /// True if the ordinary members may have trimmed a stream's byte at `offset`.
   bool may_be_trimmed(Offset offset, TimePoint now) const;
@@ -116,6 +121,7 @@ class LaneRouter {
   const StripeIndex stripe_;
   std::deque<Candidate> candidates_;  ///< The predecessors come first, in the order of preference.
   std::optional<CandidateKind> added_kind_;
+  bool has_forwarded_candidates_ = false;
   Candidate* parent_ = nullptr;
   State state_ = State::kPending;
   std::optional<std::vector<Candidate*>> archives_;  ///< Nearest first. Unset until the lane has needed one.

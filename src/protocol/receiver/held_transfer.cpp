@@ -228,6 +228,8 @@ void HeldTransfer::start_session(TimePoint now) {
       recorded_topology_ ? recorded_topology_ : roster_fetcher_->get_topology();
   const std::optional<MemberIndex> self = context_.name.find_member(topology->roster);
   exclusion_ = find_exclusion(topology->roster, self);
+  context_.environment.transport.add_roster({topology->roster, announcement_.value.generation, self,
+                                             topology->parameters.sender_site, announcement_.value.sender_address});
   if (is_absent_from_roster()) return write_warning(describe_exclusion());
   session_.emplace(
       context_.environment,

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/sender/absence.h"
+#include "topology/site_boundary.h"
 
 namespace treecast {
 namespace {
@@ -248,9 +249,13 @@ Fault EjectionPolicy::describe_absence(MemberIndex member) const {
   const std::map<MemberIndex, std::string>& address_errors = context_.topology->roster.address_errors;
   if (address_errors.contains(member)) return {member, EjectionReason::kNeverSeen, address_errors.at(member)};
   const Address& address = context_.get_address(member);
+  const Duration silence = timers_[member].silence;
+  const std::optional<std::string> outage =
+      describe_gateway_outage(context_.topology->roster, context_.get_site(kSenderIndex), member,
+                              [&](MemberIndex gateway) { return timers_[gateway].silence >= silence / 2; });
   return build_absence_fault(
       policy_, member, members_[member], address,
-      fmt::format("no report from {} for {:.1f} s", address.to_string(), to_seconds(timers_[member].silence)));
+      outage.value_or(fmt::format("no report from {} for {:.1f} s", address.to_string(), to_seconds(silence))));
 }
 
 }  // namespace treecast

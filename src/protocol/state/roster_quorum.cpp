@@ -41,6 +41,7 @@ RosterQuorum::RosterQuorum(Environment& environment, const Inputs& inputs)
       is_forced_(inputs.is_forced),
       proposal_signature_(inputs.own_proposal) {
   record_.set_dscp(inputs.dscp);
+  environment_.transport.add_roster(RosterView::from_command(*topology_));
   if (!environment.identity || environment.identity->get_public_key() != signer_.get_public_key())
     environment.identity = std::make_shared<Identity>(signer_);
 }
@@ -59,6 +60,7 @@ void RosterQuorum::start_vote(const std::string& label, const Topology* reportin
 void RosterQuorum::set_roster(std::shared_ptr<const Topology> topology) {
   topology_ = std::move(topology);
   roster_ = record_.add_roster(topology_->encoded_roster);
+  environment_.transport.add_roster(RosterView::from_command(*topology_));
   is_changing_roster_ = true;
   votes_.clear();
   answered_voters_ = {};
@@ -284,6 +286,7 @@ void RosterQuorum::count_votes(TimePoint now) {
         proposal && proposal->roster == reference && std::ranges::count(voting_rosters, reference) == 1;
     if (reference != roster_ && !is_forced_ && !is_withdrawn) required_rosters_.push_back(reference);
     const std::optional<Roster> roster = voters_.has_roster(reference) ? std::nullopt : record_.find_roster(reference);
+    if (roster) environment_.transport.add_roster({*roster});
     const RangeSet added_voters = roster ? voters_.add_roster(reference, *roster, false) : RangeSet();
     if (!added_voters.empty()) restart_poller(added_voters);
   }

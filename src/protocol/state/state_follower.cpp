@@ -408,6 +408,14 @@ void StateFollower::finish_loading() {
     addresses.merge(list_neighbours(roster.load->topology->roster, *roster.self));
   }
   neighbours_.assign(addresses.begin(), addresses.end());
+  const auto add_roster = [&](const auto& entry) {
+    const std::shared_ptr<const Topology> topology = find_topology(entry.value.roster);
+    if (!topology) return;
+    inputs_.environment.transport.add_roster(
+        {topology->roster, entry.value.generation, find_own_index(entry.value.roster)});
+  };
+  std::ranges::for_each(get_state().announcements, add_roster);
+  std::ranges::for_each(get_state().decisions, add_roster);
   update_notice();
 }
 

@@ -6,6 +6,7 @@
 #include "crypto/datagram.h"
 #include "net/udp_socket.h"
 #include "protocol/receiver/receiver_name.h"
+#include "topology/site_boundary.h"
 #include "wire/release.h"
 
 namespace treecast {
@@ -119,6 +120,9 @@ MemberDiagnosis diagnose_host(const Roster& roster, MemberIndex index, const Doc
   if (observation.is_unreachable) {
     if (const auto release = causes.releases.find(index); release != causes.releases.end())
       check_version(release->second.software_version, release->second.wire_version, requirements, diagnosis);
+    const auto is_silent = [&](MemberIndex gateway) { return session.get_observation(gateway).is_unreachable; };
+    const std::optional<std::string> outage = describe_gateway_outage(roster, causes.own_site, index, is_silent);
+    if (outage && !causes.network_failure) diagnosis.findings.push_back({"no_gateway", *outage});
     if (diagnosis.findings.empty()) diagnosis.findings.push_back(explain_silence(member, observation, causes));
     return diagnosis;
   }
@@ -148,6 +152,8 @@ const std::string& get_remedy(const std::string& problem) {
        "Check that the receiver runs at the roster's address, and that firewalls pass UDP in both directions. "
        "A receiver with the wrong key cannot reply, and says so in its log and in `treecast status`. Release 0.1.0 "
        "cannot reply either."},
+      {"no_gateway",
+       "These members are behind gateways that do not reply. Start one of those, or name another in --sites."},
       {"local_network",
        "The sender's host cannot send to these members. Check its interfaces, routes and firewall, and --listen."},
       {"sender_unreachable",

@@ -22,6 +22,7 @@ struct SilenceCauses {
   std::map<Address, std::string> send_errors;
   std::optional<std::string> network_failure;
   std::set<MemberIndex> members_without_tcp;  ///< They answer by UDP only.
+  uint32_t own_site = 0;
 };
 
 /// Requires a finished `session`.

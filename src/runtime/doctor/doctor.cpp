@@ -20,7 +20,10 @@ class FleetProber final : private PacketSink {
       : runtime_(configuration.endpoint, {derive_receiver_key(configuration.key)}, *this),
         session_(runtime_.get_environment().transport, build_inputs(configuration)),
         tcp_prober_(configuration.topology->roster, runtime_.get_local_address(), configuration.announcement.dscp),
-        member_count_(configuration.topology->roster.members.size()) {}
+        member_count_(configuration.topology->roster.members.size()) {
+    runtime_.get_forwarding().add_roster(RosterView::from_command(*configuration.whole_topology));
+    causes_.own_site = configuration.topology->parameters.sender_site;
+  }
 
   const DoctorSession& run_session() {
     runtime_.run_until(StopEvent(), [this](TimePoint now) -> std::optional<TimePoint> {
@@ -52,9 +55,10 @@ class FleetProber final : private PacketSink {
             .on_silence = request_version};
   }
 
-  void handle_message(const Message& message, const Address&, TimePoint now) override {
+  void handle_message(const Message& message, const Address& source_address, TimePoint now) override {
     session_.handle_message(message, now);
-    if (message.origin < member_count_ && session_.get_observation(message.origin).reply)
+    if (message.origin < member_count_ && session_.get_observation(message.origin).reply &&
+        runtime_.get_forwarding().has_direct_path(source_address))
       tcp_prober_.add_member(message.origin, session_.get_observation(message.origin).min_round_trip_time);
   }
   void handle_inventory_message(const InventoryMessage& message, const Address&, size_t, TimePoint) override {

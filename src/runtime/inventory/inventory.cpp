@@ -7,7 +7,8 @@
 #include "runtime/naming.h"
 #include "runtime/node/neighbour_budget.h"
 #include "runtime/node/node_runtime.h"
-#include "topology/roster_csv.h"
+#include "runtime/roster_files.h"
+#include "topology/site_boundary.h"
 
 namespace treecast {
 namespace {
@@ -20,13 +21,16 @@ Address select_wildcard_address(const Roster& roster) {
 /// Runs an InventorySession on the network.
 class InventoryClient final : private PacketSink {
  public:
-  InventoryClient(const Roster& roster, const std::vector<ReceiverKey>& keys, const std::string& name)
+  InventoryClient(const Roster& roster, uint32_t own_site, const std::vector<ReceiverKey>& keys,
+                  const std::string& name)
       : runtime_({select_wildcard_address(roster)}, keys, *this),
         session_({generate_random<uint64_t>(), name, roster.members.size(), keys.size(), find_neighbour_budget(roster),
                   [this, &roster](const InventoryMessage& request, size_t key_index) {
                     const Member& member = roster.members[request.member];
                     if (member.has_address()) runtime_.send_inventory_message(request, member.address, key_index);
-                  }}) {}
+                  }}) {
+    runtime_.get_forwarding().add_roster(RosterView::from_command(roster, own_site));
+  }
 
   const InventorySession& run_session(const std::stop_token& stop_token) {
     StopEvent stop_event;
@@ -119,13 +123,18 @@ FleetInventory query_inventory(const InventoryOptions& options) {
   if (!options.name.empty()) check_label("name", options.name);
   if (options.max_lag <= 0s) throw UsageError("--max-lag must be above 0s");
   const std::vector<ReceiverKey> keys = parse_key_file(options.key_file, parse_keys_of_either_kind);
-  const Roster roster =
-      parse_input_file("--roster", options.roster_file, [](std::string_view text) { return parse_roster_csv(text); });
-  InventoryClient client(roster, keys, options.name);
+  const Roster roster = read_roster_files(options.roster_file, options.sites_file).roster;
+  const uint32_t own_site =
+      resolve_own_site(options.site, roster, find_roster_route(roster).value_or(Route{}).local_address);
+  InventoryClient client(roster, own_site, keys, options.name);
   const InventorySession& session = client.run_session(options.stop_token);
   FleetInventory inventory{to_seconds(TimePoint::clock::now() - start_time)};
+  const auto is_silent = [&](MemberIndex member) { return !session.get_result(member).software_version; };
   for (MemberIndex index = 0; index < roster.members.size(); ++index) {
     inventory.members.push_back(convert_result(roster, index, session.get_result(index), options.max_lag));
+    if (!is_silent(index) || !roster.members[index].has_address()) continue;
+    if (auto outage = describe_gateway_outage(roster, own_site, index, is_silent))
+      inventory.members.back().error = outage;
   }
   return inventory;
 }

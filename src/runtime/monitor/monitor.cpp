@@ -31,7 +31,9 @@ MonitorOptions validate_options(MonitorOptions options) {
   query_inventory({.roster_file = options.roster_file,
                    .key_file = options.key_file,
                    .stop_token = stop_source.get_token(),
-                   .max_lag = options.max_lag});
+                   .max_lag = options.max_lag,
+                   .sites_file = options.sites_file,
+                   .site = options.site});
   return options;
 }
 
@@ -109,7 +111,9 @@ class Monitor::Implementation {
         sample->fleet = query_inventory({.roster_file = options_.roster_file,
                                          .key_file = options_.key_file,
                                          .stop_token = stop_token,
-                                         .max_lag = options_.max_lag});
+                                         .max_lag = options_.max_lag,
+                                         .sites_file = options_.sites_file,
+                                         .site = options_.site});
       } catch (const Error& error) {
         failure = fmt::format("Cannot take the inventory: {}", error.what());
         write_log(LogSeverity::kWarning, *failure);

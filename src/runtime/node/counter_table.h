@@ -19,6 +19,7 @@ namespace treecast {
   COUNTER(malformed_packets, "Authenticated datagrams that could not be decoded") \
   COUNTER(unsupported_messages, "Messages of a type that only a later release knows") \
   COUNTER(tcp_fallbacks, "Connections that use UDP because TCP did not reach the peer") \
+  COUNTER(forwarded_packets, "Datagrams that this gateway has passed on for other nodes") \
   COUNTER(longest_loop_turn_us, "The longest turn of the network thread, in microseconds")
 
 #define TREECAST_SOCKET_COUNTERS(COUNTER) \

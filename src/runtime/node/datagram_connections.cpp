@@ -104,7 +104,7 @@ class DatagramConnections::Path final : public PacketPath {
   std::optional<PacketSealer> sealer_;
 };
 
-DatagramConnections::DatagramConnections(Endpoint& endpoint, Transport& transport, const KeyRing& key_ring,
+DatagramConnections::DatagramConnections(ForwardingEndpoint& endpoint, Transport& transport, const KeyRing& key_ring,
                                          RuntimeCounters& counters)
     : endpoint_(endpoint),
       key_ring_(key_ring),

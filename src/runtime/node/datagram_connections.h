@@ -2,9 +2,9 @@
 
 #include <unordered_map>
 
-#include "net/endpoint.h"
 #include "protocol/connection/datagram_connector.h"
 #include "runtime/node/counter_table.h"
+#include "runtime/node/forwarding_endpoint.h"
 #include "runtime/node/key_ring.h"
 
 namespace treecast {
@@ -13,7 +13,8 @@ namespace treecast {
 /// their record.
 class DatagramConnections final : private PacketNetwork {
  public:
-  DatagramConnections(Endpoint& endpoint, Transport& transport, const KeyRing& key_ring, RuntimeCounters& counters);
+  DatagramConnections(ForwardingEndpoint& endpoint, Transport& transport, const KeyRing& key_ring,
+                      RuntimeCounters& counters);
 
   DatagramConnector& get_connector() { return connector_; }
   /// Returns false unless `datagram` has the header of a connection's packet.
@@ -27,7 +28,7 @@ class DatagramConnections final : private PacketNetwork {
   std::unique_ptr<PacketPath> create_path(const Destination& peer, const Service& service, ConnectionEnd end,
                                           ConnectionId id) override;
 
-  Endpoint& endpoint_;
+  ForwardingEndpoint& endpoint_;
   const KeyRing& key_ring_;
   RuntimeCounters& counters_;
   std::unordered_map<ConnectionId, Path*> paths_;

@@ -37,6 +37,20 @@ void DatagramDispatcher::dispatch_datagram(const Address& source_address, Mutabl
   }
 }
 
+std::optional<std::pair<TunnelEnvelope, size_t>> DatagramDispatcher::open_envelope(const Address& source_address,
+                                                                                   MutableByteView datagram,
+                                                                                   TimePoint now) {
+  const OpenResult opened = key_ring_.open_datagram(datagram);
+  if (opened.status != OpenStatus::kOk) {
+    count_failure(opened.status, source_address, datagram, now);
+  } else if (std::optional<TunnelEnvelope> envelope = decode_tagged<TunnelEnvelope>(opened.plaintext)) {
+    return std::pair(std::move(*envelope), opened.key_index);
+  } else {
+    ++counters_.malformed_packets;
+  }
+  return std::nullopt;
+}
+
 void DatagramDispatcher::count_failure(OpenStatus status, const Address& source_address, ByteView datagram,
                                        TimePoint now) {
   if (status == OpenStatus::kUnknownKey) {

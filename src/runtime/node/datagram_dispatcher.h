@@ -9,6 +9,7 @@
 #include "runtime/node/recent_warning.h"
 #include "wire/inventory.h"
 #include "wire/message.h"
+#include "wire/tunnel_envelope.h"
 
 namespace treecast {
 
@@ -43,6 +44,9 @@ class DatagramDispatcher {
     flush_data();
     buffers_.release_unused_buffers();
   }
+  /// Takes a datagram with kEnvelopeVersion. Returns it with the index of its key.
+  std::optional<std::pair<TunnelEnvelope, size_t>> open_envelope(const Address& source_address,
+                                                                 MutableByteView datagram, TimePoint now);
   /// `connector` gets the connections' signals, instead of the sink.
   void set_connector(DatagramConnector& connector) { connector_ = &connector; }
   /// Describes the datagrams of the last ten minutes that had an unknown key or another wire version.

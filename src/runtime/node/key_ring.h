@@ -32,13 +32,14 @@ class KeyRing {
   /// See Transport.
   void add_group_key(TransferId transfer_id, const ClusterKey& key);
   void remove_group_key(const ClusterKey& key);
-  void seal_inventory_datagram(size_t key_index, MutableByteView datagram) {
-    sealers_.at(key_index).seal(datagram, HeaderForm::kInventory);
+  void seal_under_key(size_t key_index, MutableByteView datagram, HeaderForm form) {
+    sealers_.at(key_index).seal(datagram, form);
   }
   /// From now on, the transfer uses the key whose sender signed `announcement`.
   void assign_key(const Signed<Announcement>& announcement);
   const std::vector<ClusterKey>& get_cluster_keys() const { return cluster_keys_; }
   /// The key that seal_datagram() would use.
+  size_t select_key_index(TransferId transfer_id, const Address& peer) const;
   const ClusterKey& select_cluster_key(TransferId transfer_id, const Address& peer) const {
     return cluster_keys_[select_key_index(transfer_id, peer)];
   }
@@ -66,7 +67,6 @@ class KeyRing {
   /// Calls `open` with each opener until one succeeds.
   OpenResult open_with_any_key(const auto& open);
   size_t select_peer_key(const Address& peer) const;
-  size_t select_key_index(TransferId transfer_id, const Address& peer) const;
 
   std::vector<ClusterKey> cluster_keys_;
   std::vector<PublicKey> public_keys_;

@@ -43,7 +43,7 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
       dispatcher_(key_ring_, counters_, environment_, sink),
       endpoint_(loop_, options, create_fanout_client, std::bind_front(&NodeRuntime::handle_datagram, this),
                 std::bind_front(&NodeRuntime::handle_send_error, this, std::ref(sink))),
-      transport_(endpoint_, options, key_ring_, counters_),
+      transport_(endpoint_, forwarding_, options, key_ring_, counters_),
       environment_{transport_, generate_random<uint64_t>, write_protocol_log} {
   environment_.identity = std::move(identity);
   if (const std::optional<std::string> warning = get_socket_buffer_warning())
@@ -51,11 +51,12 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
   if (const CapabilitySet disabled{kSupportedCapabilities.bits & ~get_local_capabilities().bits}; disabled.bits != 0)
     write_log(LogSeverity::kInfo,
               fmt::format("disabled capabilities: {}", fmt::join(list_capability_names(disabled), ", ")));
-  connections_ = std::make_unique<DatagramConnections>(endpoint_, transport_, key_ring_, counters_);
+  connections_ = std::make_unique<DatagramConnections>(forwarding_, transport_, key_ring_, counters_);
   environment_.connector = &connections_->get_connector();
   dispatcher_.set_connector(connections_->get_connector());
   if (is_tcp_disabled()) return;
-  tcp_connections_ = std::make_unique<TcpConnections>(loop_, endpoint_, key_ring_, connections_->get_connector());
+  tcp_connections_ =
+      std::make_unique<TcpConnections>(loop_, endpoint_, forwarding_, key_ring_, connections_->get_connector());
   environment_.connector = &tcp_connections_->get_connector();
   if (const std::optional<std::string> warning = tcp_connections_->get_warning())
     write_log(LogSeverity::kWarning, *warning);
@@ -181,8 +182,8 @@ void NodeRuntime::send_inventory_message(const InventoryMessage& message, const 
   Bytes datagram(kDatagramHeaderSize);
   append_tagged(message, datagram);
   datagram.resize(datagram.size() + kDatagramTagSize);
-  key_ring_.seal_inventory_datagram(key_index, datagram);
-  endpoint_.send_direct_message({destination}, datagram);
+  key_ring_.seal_under_key(key_index, datagram, HeaderForm::kInventory);
+  forwarding_.send_direct_message(destination, key_index, datagram);
   ++counters_.packets_sent;
 }
 
@@ -206,11 +207,24 @@ void NodeRuntime::handle_datagram(const Address& source_address, MutableByteView
   datagram_end_ = datagram.data() + datagram.size();
   packet_count_ += datagram.size() / kStandardPacketSize + 1;
   turn_start_time_ = std::min(turn_start_time_, read_time_);
-  if (connections_ && connections_->handle_datagram(datagram, endpoint_.get_arrival_time(), read_time_)) {
+  forwarding_.record_arrival(source_address);
+  if (!datagram.empty() && datagram[0] == kEnvelopeVersion) return handle_envelope(source_address, datagram);
+  deliver_datagram(source_address, datagram);
+}
+
+void NodeRuntime::handle_envelope(const Address& source_address, MutableByteView datagram) {
+  auto opened = dispatcher_.open_envelope(source_address, datagram, read_time_);
+  if (!opened) return;
+  auto delivery = forwarding_.handle_envelope(std::move(opened->first), source_address, opened->second, read_time_);
+  if (delivery) deliver_datagram(delivery->origin, delivery->datagram);
+}
+
+void NodeRuntime::deliver_datagram(const Address& origin, MutableByteView datagram) {
+  if (connections_->handle_datagram(datagram, endpoint_.get_arrival_time(), read_time_)) {
     datagram_data_time_ = read_time_;
     return;
   }
-  dispatcher_.dispatch_datagram(source_address, datagram, read_time_, read_time_ - endpoint_.get_arrival_time());
+  dispatcher_.dispatch_datagram(origin, datagram, read_time_, read_time_ - endpoint_.get_arrival_time());
   transport_.flush_messages();  // The next datagram can change the key of a reply.
 }
 

@@ -36,6 +36,7 @@ class NodeRuntime {
 
   EventLoop& get_loop() { return loop_; }
   WorkerPool& get_workers() { return workers_; }
+  ForwardingEndpoint& get_forwarding() { return forwarding_; }
   KeyRing& get_key_ring() { return key_ring_; }
   Environment& get_environment() { return environment_; }
   const Address& get_local_address() const { return endpoint_.get_socket().get_local_address(); }
@@ -55,6 +56,8 @@ class NodeRuntime {
   TimePoint compute_wake_time(TimePoint now);
   void wait_for_events(TimePoint earliest_time, TimePoint deadline);
   void handle_datagram(const Address& source_address, MutableByteView datagram);
+  void handle_envelope(const Address& source_address, MutableByteView datagram);
+  void deliver_datagram(const Address& origin, MutableByteView datagram);
   void drain_sockets();
   void handle_send_error(PacketSink& sink, const Address& destination, int error);
   std::optional<std::string> get_network_warning() const;
@@ -68,6 +71,7 @@ class NodeRuntime {
   KeyRing key_ring_;
   DatagramDispatcher dispatcher_;
   Endpoint endpoint_;
+  ForwardingEndpoint forwarding_{endpoint_, key_ring_, counters_};
   SealedTransport transport_;
   Environment environment_;
   std::unique_ptr<DatagramConnections> connections_;

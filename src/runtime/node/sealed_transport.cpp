@@ -29,7 +29,7 @@ void SealedTransport::send_plaintext(const Destination& destination, TransferId 
   datagram_.resize(plaintext.size() + kDatagramOverhead);
   std::copy_n(plaintext.data(), plaintext.size(), &datagram_[kDatagramHeaderSize]);
   seal_datagram(destination, transfer_id, datagram_, HeaderForm::kLong);
-  endpoint_.send_message(destination, datagram_);
+  output_.send_message(destination, datagram_);
   ++counters_.packets_sent;
 }
 
@@ -45,7 +45,7 @@ bool SealedTransport::send_data(const Destination& destination, const DataHeader
     const auto batch_size = static_cast<uint32_t>(
         std::min<uint64_t>(remaining_size + (remaining_size + payload_size - 1) / payload_size * kDataPacketOverhead,
                            uint64_t{max_packet_count} * segment_size));
-    if (const MutableByteView batch = endpoint_.allocate_data(destination, batch_size, segment_size); !batch.empty()) {
+    if (const MutableByteView batch = output_.allocate_data(destination, batch_size, segment_size); !batch.empty()) {
       write_data_packets(destination, next, log, batch, segment_size);
     } else if (next.offset == header.offset) {
       return false;
@@ -53,7 +53,7 @@ bool SealedTransport::send_data(const Destination& destination, const DataHeader
       // A run is sent completely or not at all, so its remainder uses the queue's reserve for control messages.
       datagram_.resize(std::min(batch_size, segment_size));
       write_data_packets(destination, next, log, datagram_, segment_size);
-      endpoint_.send_message(destination, datagram_);
+      output_.send_message(destination, datagram_);
     }
   }
   return true;

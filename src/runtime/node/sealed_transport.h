@@ -3,6 +3,7 @@
 #include "net/endpoint.h"
 #include "protocol/transport.h"
 #include "runtime/node/counter_table.h"
+#include "runtime/node/forwarding_endpoint.h"
 #include "runtime/node/key_ring.h"
 #include "runtime/node/message_bundler.h"
 
@@ -12,8 +13,13 @@ namespace treecast {
 /// and sealed there, without allocation.
 class SealedTransport final : public Transport {
  public:
-  SealedTransport(Endpoint& endpoint, EndpointOptions endpoint_options, KeyRing& key_ring, RuntimeCounters& counters)
-      : endpoint_(endpoint), endpoint_options_(std::move(endpoint_options)), key_ring_(key_ring), counters_(counters) {}
+  SealedTransport(Endpoint& endpoint, ForwardingEndpoint& output, EndpointOptions endpoint_options, KeyRing& key_ring,
+                  RuntimeCounters& counters)
+      : endpoint_(endpoint),
+        output_(output),
+        endpoint_options_(std::move(endpoint_options)),
+        key_ring_(key_ring),
+        counters_(counters) {}
 
   void send_message(const Destination& destination, const Message& message) override;
   bool send_data(const Destination& destination, const DataHeader& header, uint64_t size, uint32_t payload_size,
@@ -24,6 +30,7 @@ class SealedTransport final : public Transport {
     key_ring_.add_group_key(transfer_id, key);
   }
   void remove_group_key(const ClusterKey& key) override { key_ring_.remove_group_key(key); }
+  void add_roster(const RosterView& view) override { output_.add_roster(view); }
   void set_group_paused(const Channel& channel, bool is_paused) override {
     endpoint_.get_group_sockets().set_paused(channel.id, is_paused);
   }
@@ -31,7 +38,10 @@ class SealedTransport final : public Transport {
     return endpoint_.get_group_sockets().get_backlog_time(channel.id);
   }
   /// Queues the messages that wait for others to the same peer. Call it before Endpoint::flush().
-  void flush_messages() { bundler_.flush_all(); }
+  void flush_messages() {
+    bundler_.flush_all();
+    output_.flush_batch();
+  }
   /// True if send_data() was called since the last call.
   bool take_data_flag() { return std::exchange(has_sent_data_, false); }
 
@@ -43,6 +53,7 @@ class SealedTransport final : public Transport {
                           size_t segment_size);
 
   Endpoint& endpoint_;
+  ForwardingEndpoint& output_;
   EndpointOptions endpoint_options_;
   KeyRing& key_ring_;
   RuntimeCounters& counters_;

@@ -178,6 +178,7 @@ class Receiver::Implementation final : private PacketSink {
         doctor_responder_(runtime_.get_environment(), create_doctor_inputs()),
         node_(create_node()),
         follower_server_(runtime_.get_environment(), *node_, keys_.follower_access) {
+    runtime_.get_forwarding().enable_relay();  // A gateway must forward before it has any roster.
     disk_store_.audit_versions();
     reload_event_.watch(runtime_.get_loop(), [this] { reload_keys(); });
     write_log(LogSeverity::kInfo,

@@ -33,29 +33,6 @@ Rate resolve_rate_cap(std::string_view option_name, std::optional<uint64_t> bits
   return bits_per_second ? std::min(Rate{*bits_per_second}, kUnlimitedRate) : kUnlimitedRate;
 }
 
-/// Prefers a route that leaves the machine, because every member must be able to reach its source address.
-std::optional<Route> find_roster_route(const Roster& roster) {
-  std::optional<Route> selected;
-  for (const Member& member : roster.members) {
-    if (!member.has_address() || (selected && is_loopback_address(member.address))) continue;
-    const std::optional<Route> route = find_route(member.address);
-    if (!route) continue;
-    selected = route;
-    if (!is_loopback_address(member.address) && route->local_address.ip != member.address.ip) break;
-  }
-  return selected;
-}
-
-uint32_t resolve_sender_site(const SenderOptions& options, const Roster& roster, const Address& sender_address) {
-  if (options.site.empty()) return infer_sender_site(roster, sender_address);
-  const auto site = std::ranges::find(roster.site_names, options.site);
-  if (site == roster.site_names.end()) {
-    throw UsageError(fmt::format("--site '{}' is not in the roster, whose sites are '{}'", options.site,
-                                 fmt::join(roster.site_names, "', '")));
-  }
-  return static_cast<uint32_t>(site - roster.site_names.begin());
-}
-
 Group resolve_group(const SenderOptions& options) {
   require_range("--ttl", options.ttl, 1, 255);
   const std::optional<Address> address = resolve_address_option("--multicast", options.multicast_group);
@@ -163,7 +140,7 @@ void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration
   const Announcement& announcement = configuration.announcement;
   check_sender_address(announcement.sender_address, roster);
   const PlanParameters plan{
-      options.stripe_count, options.max_children, resolve_sender_site(options, roster, announcement.sender_address),
+      options.stripe_count, options.max_children, resolve_own_site(options.site, roster, announcement.sender_address),
       options.chains_sites || (announcement.group.kind == GroupKind::kNone && !options.has_independent_sites)};
   const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
   configuration.topology =

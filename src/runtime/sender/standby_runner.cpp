@@ -82,6 +82,7 @@ class RenewalThread {
     configuration.endpoint.listen_address.port = 0;
     PacketSink sink;
     NodeRuntime runtime({configuration.endpoint.listen_address}, {derive_receiver_key(configuration.key)}, sink);
+    runtime.get_forwarding().add_roster(RosterView::from_command(*configuration.whole_topology));
     const Roster& roster = configuration.topology->roster;
     LeaseRenewer renewer(runtime.get_environment(), roster, query, find_neighbour_budget(roster),
                          TimePoint::clock::now());

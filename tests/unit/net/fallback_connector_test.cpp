@@ -63,7 +63,7 @@ class FallbackConnectorTest : public testing::Test {
   FakeConnector tcp_;
   FakeConnector datagrams_;
   std::optional<bool> may_use_tcp_ = true;
-  FallbackConnector connector_{tcp_, datagrams_, [this] { return may_use_tcp_; }};
+  FallbackConnector connector_{tcp_, datagrams_, [this](const Address&) { return may_use_tcp_; }};
   std::unique_ptr<Connection> connection_ = connector_.open_connection({}, {});
   TimePoint now_;
   TimePoint deadline_;
