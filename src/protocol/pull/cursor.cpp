@@ -29,6 +29,7 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
                              std::exchange(group_stripes_, demand.group_stripes) != demand.group_stripes ||
                              timer.now >= std::min(get_review_time(), latest_review_time_ + kHeartbeatInterval);
   if (is_review_due) update_overdue_end(demand.known_end, timer.now);
+  const bool is_held_back = is_review_due && demand.is_held_back && is_at_horizon(demand);
   for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
     const bool is_repair = (demand.group_stripes >> stripe & 1) != 0;
     const Offset horizon = std::max(demand.horizon, demand.awaited_ends[stripe]);
@@ -38,7 +39,7 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
          .known_end = demand.known_end,
          .overdue_end = overdue_end_,
          .behind_end = behind_end_,
-         .is_held_back = demand.is_held_back,
+         .is_held_back = is_held_back,
          .is_repair = is_repair,
          .is_capped = std::min(demand.max_rate, demand.max_site_rate) < kUnlimitedRate,
          .is_backlogged = demand.is_backlogged});
@@ -72,6 +73,12 @@ Offset Cursor::find_median_offset(bool merges_parents) const {
   }
   std::nth_element(offsets.begin(), offsets.begin() + count / 2, offsets.begin() + count);
   return offsets[count / 2];
+}
+
+bool Cursor::is_at_horizon(const CursorDemand& demand) const {
+  const uint64_t cycle_size = context_.layout.get_run_size() * lanes_.size();
+  return lanes_.size() == 1 ||
+         find_position() + cycle_size >= std::min({demand.horizon, window_.end, demand.known_end});
 }
 
 void Cursor::update_overdue_end(Offset known_end, TimePoint now) {

@@ -16,7 +16,7 @@ struct CursorDemand {
   std::span<const Offset> lost_ends;  ///< For each of those stripes: the bytes that are missing below this were lost.
   Rate max_rate = kUnlimitedRate;
   Rate max_site_rate = kUnlimitedRate;  ///< For the bytes that all stripes together bring into the site.
-  bool is_held_back = false;            ///< See LaneDemand.
+  bool is_held_back = false;            ///< See SlowdownDetector.
   bool is_backlogged = false;           ///< See LaneDemand.
 };
 
@@ -42,6 +42,8 @@ class Cursor {
   /// The median of the stripes' first missing offsets. With `merges_parents`, the stripes of one parent count once, so
   /// that a slow parent of most stripes does not set the standard.
   Offset find_median_offset(bool merges_parents) const;
+  /// True if most stripes can request nothing more until the prefix advances. A single stripe is its own prefix.
+  bool is_at_horizon(const CursorDemand& demand) const;
   void update_overdue_end(Offset known_end, TimePoint now);
   void send_requests(const CursorDemand& demand, PollTimer& timer);
 

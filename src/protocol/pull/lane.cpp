@@ -28,9 +28,10 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
                                 needed_offset_;
   // A node that has been behind must catch up further, or its former children would return and leave in turns.
   const Offset level_end = candidate->is_behind ? demand_.overdue_end : demand_.behind_end;
+  // A node that is level in this stripe keeps its children, since they would take another node's upload.
   // A single stripe's level_end follows its parent, and not this member.
-  const bool has_lower_position =
-      route.position < level_end && (context_.layout.get_stripe_count() > 1 || has_lower_offset);
+  const bool has_lower_position = std::max(route.position, holdings.held_end) < level_end &&
+                                  (context_.layout.get_stripe_count() > 1 || has_lower_offset);
   // A limited node whose own supplier is as near can be passed without a second copy across a link.
   const bool can_be_passed = route.parent && compute_distance(context_, *route.parent) <= candidate->get_distance();
   candidate->is_behind = has_lower_position || (route.limited_offset && (has_lower_offset || can_be_passed)) ||

@@ -16,7 +16,7 @@ struct LaneDemand {
   Offset known_end = 0;       ///< The bytes below this exist.
   Offset overdue_end = 0;     ///< Most stripes passed this offset some time ago.
   Offset behind_end = 0;      ///< The same for a longer time, which justifies a second copy across a link.
-  bool is_held_back = false;  ///< The member receives much less than it did, or than the sender sends.
+  bool is_held_back = false;  ///< The other stripes wait for late ones, and that costs the member much of its rate.
   bool is_repair = false;
   bool is_capped = false;      ///< A rate cap may hold the requests back.
   bool is_backlogged = false;  ///< Bytes wait for this member's storage, so a backlogged parent is no slower than it.

@@ -161,7 +161,6 @@ bool PullClient::send_next_range(const ServedLog& log, uint64_t max_size) {
 
 void PullClient::update_record_size(TimePoint now) {
   blocked_duration_ += std::max<Duration>(now - block_time_, 0s);
-  backlog_.update(!ready_.empty() || !connection_->is_writable(), now);
   block_time_ = connection_->is_writable() ? kInfiniteFuture : now;
   if (sent_size_ == sampled_size_ || now - sample_time_ < 4 * kRecordDuration) return;
   path_rate_ = Rate::from_bytes(sent_size_ - std::exchange(sampled_size_, sent_size_),

@@ -30,8 +30,6 @@ class PullClient {
   /// Unset until the first request.
   std::optional<MemberIndex> get_member() const { return member_; }
   bool is_fetching(StripeIndex stripe, TimePoint now) const;
-  /// True if the connection has not kept up with the member's requests for some time.
-  bool is_backlogged(TimePoint now) const { return backlog_.get_duration(now) >= kMaxBacklogDuration; }
   /// What the connection carries while it is full.
   Rate get_path_rate() const { return path_rate_; }
   const RangeSet& get_pending() const { return pending_; }
@@ -47,8 +45,6 @@ class PullClient {
   }
 
  private:
-  static constexpr Duration kMaxBacklogDuration = 1s;
-
   /// Returns false for an invalid request.
   bool handle_request(const Record& record, const ServedLog& log, TimePoint now);
   /// Drops the requests for bytes that the member will find in the reuse map, and sends it the map.
@@ -79,7 +75,6 @@ class PullClient {
   }();
   TimePoint activity_time_;
 
-  ConditionTimer backlog_;
   Rate path_rate_ = kUnlimitedRate;
   TimePoint sample_time_;
   TimePoint block_time_ = kInfiniteFuture;  ///< Since when the connection has not been writable.

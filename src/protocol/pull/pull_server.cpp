@@ -9,6 +9,8 @@ namespace {
 /// The sender's load must not grow with the fleet, so it refers further members to those that it serves.
 constexpr size_t kMaxSenderClientsPerStripe = 4;
 constexpr size_t kMaxImporterCount = 3;
+/// Takes about a second for a lane's smallest credit.
+constexpr Rate kMinWitnessRate = Rate::from_mbit(1);
 /// Members request what they have lost from the group within this time.
 constexpr Duration kRepairDuration = 500ms;
 
@@ -131,7 +133,7 @@ Offset PullServer::find_served_end(MemberIndex origin, StripeIndex stripe, TimeP
   for (const PullClient& client : clients_) {
     const std::optional<MemberIndex> member = client.get_member();
     // Such a client may have come far while this node's uplink was less loaded.
-    const bool is_as_slow = client.is_backlogged(now) && client.get_path_rate() * 0.5 < own_rate;
+    const bool is_as_slow = client.get_path_rate() < std::min(kMinWitnessRate, own_rate * 2);
     if (member && member != origin && compute_distance(context_, *member) > Distance::kHost && !is_as_slow)
       best = std::max(best, {client.is_fetching(stripe, now), client.get_served_end()});
   }

@@ -16,7 +16,6 @@ class SlowdownDetector {
     max_sender_rate_ = std::max(max_sender_rate_, sender_rate);
   }
 
-  /// See LaneDemand::is_held_back.
   bool is_held_back() const {
     const Rate proven_rate = max_sender_rate_.is_zero() ? max_rate_ : std::min(max_rate_, max_sender_rate_);
     return rate_ < std::max(sender_rate_, proven_rate) * kHeldBackShare;
