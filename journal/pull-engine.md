@@ -109,15 +109,21 @@ it is unchanged. Under `perf`, in one run each, it reached 2.65 against 5.15 Gbi
 also sent by unicast: members lose the group's packets or leave it. The pool's wake-ups and page faults take about 4 s more than the old threads did. Which of the
 data path's changes causes the loss is not isolated. That machine has no VAES, so AES-GCM takes 0.44 s/GB each way, a third of the relay's CPU time over TCP.
 
+## Deleting the push engine
+
+The push engine's bindings also carried the reports. Their rules for reports are kept unchanged, in `ReportUplink`, `ParentSelector` and `ReportHead`, and
+all else is gone: 3,868 lines removed and 848 added, tests included. `Request` has 13 fields instead of 25. The last commit with both engines is 341e98bf.
+
+Rebuilding the report tree on the lanes' routes would have removed the second parent search. It was not done, because reports must fail over while no data flows,
+and the lanes query nobody then.
+
 ## Not done
 
 - A member does not yet consult its own base when its peers have lost the reuse map.
 - `--max-site-rate` is divided among the stripes by their importers, for each transfer.
-- Reports still use the old bindings, so the old engine cannot be deleted yet.
-- The datagram controller and BBR still leave competing CUBIC flows too little, and a round trip of 2 s still ejects members.
+- The datagram controller and BBR still leave competing CUBIC flows too little.
 - `fuzz --only-archives --seed 55` ends with an explicit `data_expired` at a member whose damaged segment nobody else retains. It is not known whether the
   check or the product is wrong.
-- At 35% loss, one real run of seven kept a member that confirmed 8 Mbit/s under a floor of 12.
 - A push's start-up surveys, 4 s with absent members, do not count towards `--deadline` unless the push restarts.
 - `cancel` took 6 to 8 s in `test_earlier_records.py` on an overloaded machine, and failed where that exceeded its timeout. The old code took as long.
 - Fault seed 484 takes 13 CPU seconds, ten times the usual. The cause is not known.

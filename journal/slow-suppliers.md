@@ -64,8 +64,35 @@ Failed:
 - **Comparing stripes by their byte counts** instead of offsets detected lags earlier, and caused more wrong moves everywhere.
 - **Penalizing a slow node in every late stripe at once** raised the copies across a site link from 1.3 to 1.7.
 
+## Why the tests were marginal
+
+Deleting the push engine changed the size of a few messages, and that alone failed two tests. Running all simulator tests under other seeds, and 60 random fleets,
+showed that the cause was no noise: 24 healthy members with full links of 20 Mbit/s took 1.45 to 1.47 T1. The verdict followed the busiest head's upload, even without any
+change of a parent. Each row adds to those above it. "Full links" is that fleet, and "three sites" the case of the first table, in T1.
+
+| Change | Evidence for it | Its own gain |
+| --- | --- | --- |
+| A range stays at a parent that lacks it | Members asked any other holder instead. Holders are nearer to the sender, so that delayed the parent further | Full links: 1.45 to 1.47, then 1.22 to 1.27 |
+| A member is held back only below two thirds of what it has sustained for a second, and of the sender's highest rate | A burst after a fault set the standard for a minute, and a healthy root resigned | 15 hard fleets, geometric mean for healthy members: 1.51, then 1.46 |
+| A parent that was behind must come within 0.3 s | Children returned and left in turns | The same fleets, instead of the row above: 1.46 |
+| A request is at most a third of the credit | A lane had up to twice its credit outstanding, and took that from the others | Three sites: 1.20 to 1.24, then 1.18 to 1.19. The hard fleets were **worse** in one run: 1.55 |
+| One cursor cancels its requests before the other takes over their range | **A hang:** the late cancellation voided the new request, which then counted as outstanding until the supplier had nothing else to send. A member of a slow host stalled for 16 s | Seen once, in one of three seeds. Twelve other seeds show no difference |
+| An overdue range moves to a nearer holder | The first missing byte waited for 17 s at a narrow upload, while the member's own host held it | That fleet's longest stall: 38 s, then 19 s |
+| A witness must carry 1 Mbit/s, or twice the member's rate | Every client of a narrow upload had another as its witness | That fleet in six seeds: stalls of 7 to 42 s at first, and 5 to 8 s in the end |
+| A parent that is level in its stripe is not behind | Overloaded roots lost their children, although they held the bytes | Partitioned sites within 1.5 T1: 1 or 2 seeds of 8, then 7 |
+| A lag is blamed only while the other stripes wait at the horizon | Lags of 200 kB caused moves | 9 seeds of 10 |
+
+Failed:
+
+- **Any backlogged client is no witness.** With full uploads there is then none, and the partitioned sites took up to 1.96.
+- **Serving the lowest offset first** took 1.24 to 1.29 for three sites, and with an `UplinkPacer` at every head up to 1.44.
+- **Smaller blocks** gained as much as the smaller requests, and would cost CPU time on fast links. Smaller records, and a larger first horizon, gained nothing.
+- **More credit, a longer horizon or a higher delay target** all made full links slower, up to 1.99. I had expected buffers to help.
+- **Never counting a member as held back** left one fleet stalled for 40 s.
+- **Moving only if the plan has a free backup** took up to 3.8 times the bound.
+
 ## What this says about the design
 
-The engine was meant to end the guessing about whose fault a delay is. It still guesses, with about 65 constants where the goal is 40. Several tests
-pass by a few percent, and any change of timing selects other marginal cases. Requests that go to whichever holder has room, without a parent
+The engine was meant to end the guessing about whose fault a delay is. It still guesses, with about 65 constants where the goal is 40. The simulator's tests
+now pass under three seeds, but some by a few percent. Requests that go to whichever holder has room, without a parent
 to leave, might remove most of these rules. That was not tried.

@@ -89,11 +89,16 @@ def test_admission_rate_suffices_for_the_largest_roster():
         assert admission_time_s * max_member_count / member_count <= MAX_STALL_S
 
 
-@mark_open_bug("long-round-trip-stalls-members")
 def test_push_reaches_a_site_with_a_round_trip_of_two_seconds():
     result = simulate_delivery("--racks 4,4/4 --size 20MB --max-rate 10mbit --site-rtt 2s")
+    assert result["ejections"]["count"] == 0
+
+
+@mark_open_bug("long-round-trip-stalls-members")
+def test_site_with_a_round_trip_of_two_seconds_does_not_stall():
+    result = simulate_delivery("--racks 4,4/4 --size 20MB --max-rate 10mbit --site-rtt 2s")
     with expect_bug():
-        assert result["ejections"]["count"] == 0
+        assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
 
 
 @pytest.mark.slow

@@ -4,6 +4,7 @@ namespace treecast {
 namespace {
 
 constexpr size_t kMaxSupplierCount = 8;
+constexpr Duration kMaxTimeout = 8s;
 
 }  // namespace
 
@@ -25,16 +26,20 @@ void RosterFetcher::poll(PollTimer& timer) {
   while (!get_topology() && !load_->is_pending && !suppliers_.empty()) {
     if (!fetcher_) {
       const auto [address, self] = suppliers_.front();
-      fetcher_.emplace(
-          environment_,
-          ObjectFetcher::Inputs{ObjectId::from_reference(announcement.roster), Range{0, announcement.roster.size},
-                                address, announcement.get_channel(), self, announcement.max_packet_size},
-          timer.now);
+      ObjectFetcher::Inputs inputs{ObjectId::from_reference(announcement.roster),
+                                   Range{0, announcement.roster.size},
+                                   address,
+                                   announcement.get_channel(),
+                                   self,
+                                   announcement.max_packet_size};
+      inputs.timeout = std::max(inputs.timeout, failover_timeout_);
+      fetcher_.emplace(environment_, std::move(inputs), timer.now);
     }
-    if (!fetcher_->poll(timer)) {
-      if (suppliers_.size() == 1 || !timer.is_due(fetcher_->get_progress_time() + failover_timeout_)) return;
-      failover_timeout_ *= 2;
-    }
+    const bool has_ended = fetcher_->poll(timer);
+    if (!has_ended && (suppliers_.size() == 1 || !timer.is_due(fetcher_->get_progress_time() + failover_timeout_)))
+      return;
+    // The first byte takes two round trips, which may be seconds.
+    failover_timeout_ = std::min<Duration>(2 * failover_timeout_, kMaxTimeout);
     if (fetcher_->is_complete()) load_ = store_.load_topology(announcement_, fetcher_->take_bytes());
     fetcher_.reset();
     suppliers_.erase(suppliers_.begin());
