@@ -30,7 +30,7 @@ All figures are **simulated**, one seed each, unless they say otherwise. Ratios 
 | Plan | Built | Why |
 | --- | --- | --- |
 | Whole frames rotate over the stripes | Blocks of 250 kB at fixed log offsets | A request can name bytes whose frame does not exist yet, so no header has to travel first. A head needs 670 ms to send a 1 MiB frame to eight children at 100 Mbit/s, which is 3% of the shaped benchmark. The cost is one aligning copy before a direct write; [receiver-write-path.md](receiver-write-path.md) has its size |
-| A scope's head grants leases | The node outside the scope names the members that already fetch from it | Everyone who would cross asks that node anyway, and it sees who really fetches. There is no head to lose, and a member without a path never holds a lease. Members that cross in the same 100 ms take a duplicate until their next query. A budget for all transfers of a site will still need one holder |
+| A scope's head grants leases | The node outside the scope names the members that already fetch from it | Everyone who would cross asks that node anyway, and it sees who really fetches. There is no head to lose, and a member without a path never holds a lease. Members that cross in the same 100 ms take a duplicate until their next query. A site's [budget](site-budgets.md) does have one holder |
 | Peers announce what they hold | A member asks, by datagram, when a lane is late, and every 1.5 s otherwise. Each record says how far its server is | Nothing is sent for each block to nodes that do not need it. A datagram does not wait behind data or a TCP timeout, and needs no connection to each candidate |
 | Small losses are repaired by datagram | By the same requests | One mechanism. At 1% loss, the group cases are as fast as before |
 
@@ -120,7 +120,6 @@ and the lanes query nobody then.
 ## Not done
 
 - A member does not yet consult its own base when its peers have lost the reuse map.
-- `--max-site-rate` is divided among the stripes by their importers, for each transfer.
 - The datagram controller and BBR still leave competing CUBIC flows too little.
 - `fuzz --only-archives --seed 55` ends with an explicit `data_expired` at a member whose damaged segment nobody else retains. It is not known whether the
   check or the product is wrong.

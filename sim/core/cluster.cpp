@@ -62,7 +62,8 @@ Cluster::Cluster(ClusterOptions options)
   assign_host_keys(rows);
   degrade_links();
   add_sender_host();
-  options_.plan.chain_sites |= options_.data_path == DataPath::kRelay && !options_.has_independent_sites;
+  options_.plan.chain_sites |=
+      options_.data_path == DataPath::kRelay && !options_.has_independent_sites && options_.sites.empty();
   options_.plan.sender_site = options_.site_count - 1;
   SitesFile sites = apply_sites(options_.sites, build_roster(std::move(rows)));
   ingress_rates_ = std::move(sites.ingress_rates);
@@ -195,6 +196,7 @@ void Cluster::remove_earlier_keys() {
 
 Announcement Cluster::complete_announcement(Announcement announcement, const Node& sender) const {
   announcement.sender_address = sender.get_address();
+  announcement.ingress_rates = list_ingress_rates(ingress_rates_, topology_->roster, topology_->roster);
   if (options_.data_path != DataPath::kRelay) {
     announcement.group = {GroupKind::kMulticast, Address::from_ipv4(kGroupIp, kFirstPort), 16};
   }

@@ -46,6 +46,7 @@ void add_fuzz_command(CLI::App& application, int& exit_code) {
   command.add_flag("--only-operator", options->seed_options.runs_only_operator, "Run only the operator's commands");
   command.add_flag("--only-standbys", options->seed_options.runs_only_standbys, "Run only the world with standbys");
   command.add_flag("--only-archives", options->seed_options.runs_only_archives, "Run only the world with archives");
+  command.add_flag("--site-budgets", options->seed_options.has_site_budgets, "Give sites rates and upstream sites");
   command.add_flag("--basic-faults", options->seed_options.uses_basic_faults,
                    "Omit storage outages, unreadable records, restored senders, clock offsets, keys and rack faults");
   command.add_flag("--verbose", options->seed_options.is_verbose, "Print the configuration, faults and logs")

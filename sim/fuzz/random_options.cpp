@@ -87,6 +87,17 @@ WorldOptions draw_world_options(Random& random, Duration duration) {
   return options;
 }
 
+void draw_site_budgets(WorldOptions& options) {
+  constexpr Rate kMaxLongTransferRate = Rate::from_mbit(0.25);
+  Random random(options.cluster.seed + 2);
+  for (uint32_t site = 0; site < options.cluster.site_count; ++site) {
+    const Rate rate = std::max(options.stream_rate, kMaxLongTransferRate) * random.draw_element({2, 4, 20});
+    options.cluster.sites += fmt::format("site.site{}.ingress-rate = '{}'\n", site, format_rate(rate));
+    if (site > 0 && random.draw_boolean(0.5))
+      options.cluster.sites += fmt::format("site.site{}.upstream = 'site{}'\n", site, site - 1);
+  }
+}
+
 Duration draw_clock_offset(Random& random) { return random.draw_boolean(0.3) ? 0s : random.draw_duration(500ms, 100h); }
 
 std::string describe_options(const WorldOptions& options) {

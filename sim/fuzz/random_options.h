@@ -12,4 +12,7 @@ Duration draw_clock_offset(Random& random);
 
 std::string describe_options(const WorldOptions& options);
 
+/// Gives each site an ingress rate that suffices for the workloads, and perhaps an upstream site.
+void draw_site_budgets(WorldOptions& options);
+
 }  // namespace treecast::sim

@@ -164,6 +164,7 @@ CursorCountsByKind run_seed(uint64_t seed, const SeedOptions& seed_options) {
   // At the ejection limit, a stream stalls and a push fails by design.
   if (fails_heads_only) options.policy.max_ejected_count = options.cluster.receiver_count - 1;
   const bool has_permanent_fault = fails_heads_only && fault_count == 0 && options.cluster.receiver_count > 1;
+  if (seed_options.has_site_budgets) draw_site_budgets(options);
   options.uses_basic_faults = seed_options.uses_basic_faults;
   options.fault_observer = seed_options.fault_observer;
   options.cluster.node.traced_nodes = seed_options.traced_nodes;

@@ -15,6 +15,7 @@ struct SeedOptions {
   std::function<void(std::string_view)> fault_observer;  ///< See WorldOptions.
   bool runs_only_standbys = false;                       ///< Runs that world for every seed, and no other.
   bool runs_only_archives = false;  ///< The same for the world with archives, if the seed has a stream.
+  bool has_site_budgets = false;    ///< See draw_site_budgets().
 };
 
 /// Runs the world and the faults that `seed` selects, then demands completion. Throws Violation.

@@ -8,8 +8,10 @@
 
 #include "base/bytes.h"
 #include "base/toml_limits.h"
+#include "base/units.h"
 #include "runtime/input_file.h"
 #include "treecast/error.h"
+#include "treecast/sender.h"
 
 namespace treecast {
 namespace {
@@ -152,6 +154,24 @@ ArgumentsByKey read_arguments(CLI::App& command, const std::vector<std::string>&
   return arguments;
 }
 
+std::vector<std::string> list_regular_config_files(CLI::App& command) {
+  std::vector<std::string> paths = command.get_option("--config")->results();
+  std::erase_if(paths, [](const std::string& path) { return !std::filesystem::is_regular_file(path); });
+  return paths;
+}
+
+/// Leaves `rate`, its value at the start, unless the files supplied it then or do so now.
+void update_rate(const std::string& key, const ArgumentsByKey& initial, const ArgumentsByKey& current,
+                 std::optional<uint64_t>& rate) {
+  if (initial.contains(key)) rate.reset();
+  if (!current.contains(key)) return;
+  try {
+    rate = parse_rate(current.at(key).front()).bits_per_second;
+  } catch (const UsageError& error) {
+    throw UsageError(fmt::format("--config: {}: {}", key, error.what()));
+  }
+}
+
 }  // namespace
 
 void add_config_option(CLI::App& command) {
@@ -172,8 +192,7 @@ void add_config_option(CLI::App& command) {
 }
 
 std::function<std::vector<std::string>()> watch_config_files(CLI::App& command) {
-  std::vector<std::string> paths = command.get_option("--config")->results();
-  std::erase_if(paths, [](const std::string& path) { return !std::filesystem::is_regular_file(path); });
+  const std::vector<std::string> paths = list_regular_config_files(command);
   return [&command, paths, initial = read_arguments(command, paths)] {
     ArgumentsByKey differences;
     std::ranges::set_symmetric_difference(initial, read_arguments(command, paths),
@@ -181,6 +200,21 @@ std::function<std::vector<std::string>()> watch_config_files(CLI::App& command) 
     std::vector<std::string> keys;
     for (const auto& entry : differences) keys.push_back(entry.first);
     return keys;
+  };
+}
+
+void watch_sender_config_files(CLI::App& command, SenderOptions& options) {
+  options.list_changed_settings = [list_changed_keys = watch_config_files(command)] {
+    std::vector<std::string> keys = list_changed_keys();
+    std::erase_if(keys, [](const std::string& key) { return key == "max-rate" || key == "max-site-rate"; });
+    return keys;
+  };
+  const std::vector<std::string> paths = list_regular_config_files(command);
+  options.update_rates = [&command, paths, initial = read_arguments(command, paths)](
+                             std::optional<uint64_t>& max_rate, std::optional<uint64_t>& max_site_rate) {
+    const ArgumentsByKey current = read_arguments(command, paths);
+    update_rate("max-rate", initial, current, max_rate);
+    update_rate("max-site-rate", initial, current, max_site_rate);
   };
 }
 

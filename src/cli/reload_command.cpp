@@ -6,7 +6,8 @@
 namespace treecast {
 
 void add_reload_command(CLI::App& application) {
-  CLI::App& command = add_command(application, "reload", "Make a running send or stream read its roster file again");
+  CLI::App& command =
+      add_command(application, "reload", "Make a running send or stream read its roster, sites and rates again");
   command.footer("Example:\n  treecast reload updates --stream");
   const auto send = std::make_shared<SendReference>();
   add_send_reference_options(command, *send);

@@ -117,7 +117,7 @@ std::shared_ptr<const SenderOptions> add_send_action(CLI::App& command, SendFunc
   set_command_action(command, [&command, arguments, send_input = std::move(send)] {
     arguments->reads_stdin = arguments->is_stream && command.count("COMMAND") + command.count("--end") == 0;
     arguments->options.is_repeated_on_failure = arguments->permanent_failure_exit_code != kExitFailure;
-    arguments->options.list_changed_settings = watch_config_files(command);
+    watch_sender_config_files(command, arguments->options);
     return run_send(*arguments, send_input);
   });
   return {arguments, &arguments->options};

@@ -54,7 +54,8 @@ void add_network_options(CLI::App& command, SenderOptions& options) {
 
 void add_policy_options(CLI::App& command, SenderOptions& options) {
   add_rate_option(command, "--max-rate", options.max_rate, "Rate cap, such as 900mbit (default: none)");
-  add_rate_option(command, "--max-site-rate", options.max_site_rate, "Cap on the data that enters a remote site");
+  add_rate_option(command, "--max-site-rate", options.max_site_rate,
+                  "The ingress-rate of sites without one in --sites");
   add_rate_option(command, "--catch-up-rate", options.catch_up_rate,
                   "Cap for each receiver after the verdict (default: 200mbit)");
   add_rate_option(command, "--min-rate", options.min_rate, "Eject members that stay slower for --rate-window");

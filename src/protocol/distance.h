@@ -5,7 +5,14 @@
 namespace treecast {
 
 /// The smallest scope that holds two nodes. The sender counts as the farthest.
-enum class Distance : uint8_t { kHost, kRack, kSite, kRemote, kSender };
+enum class Distance : uint8_t {
+  kHost,
+  kRack,
+  kSite,
+  kRemote,
+  kBypass,  ///< Only from compute_supply_distance().
+  kSender
+};
 
 inline Distance compute_distance(const Roster& roster, MemberIndex first, MemberIndex second) {
   if (first == kSenderIndex || second == kSenderIndex) return Distance::kSender;
@@ -16,6 +23,14 @@ inline Distance compute_distance(const Roster& roster, MemberIndex first, Member
 
 inline Distance compute_distance(const TransferContext& context, MemberIndex node) {
   return compute_distance(context.topology->roster, context.self, node);
+}
+
+/// As compute_distance(), but if this member's site has an upstream site, the other remote sites are farther.
+inline Distance compute_supply_distance(const TransferContext& context, MemberIndex node) {
+  const Distance distance = compute_distance(context, node);
+  if (distance != Distance::kRemote) return distance;
+  const std::optional<uint32_t> upstream = context.topology->roster.find_upstream_site(context.get_site(context.self));
+  return upstream && *upstream != context.get_site(node) ? Distance::kBypass : distance;
 }
 
 }  // namespace treecast

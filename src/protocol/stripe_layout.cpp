@@ -33,7 +33,11 @@ uint64_t count_block_batches(const Announcement& announcement) {
   constexpr uint64_t kMaxBatchesPerBlock = 4;
   constexpr uint64_t kMaxCycleSize = 2 * kMiB;
   constexpr Duration kMaxCycleDuration = 400ms;
-  const Rate cap = std::min(announcement.max_rate, announcement.max_site_rate);
+  Rate cap = std::min(announcement.max_rate, announcement.max_site_rate);
+  for (uint32_t site = 0; site < announcement.ingress_rates.size(); ++site) {
+    if (site != announcement.plan.sender_site || announcement.is_sender_remote)
+      cap = std::min(cap, announcement.get_ingress_rate(site));
+  }
   const uint64_t cycle_size = std::min(kMaxCycleSize, cap.get_byte_count(kMaxCycleDuration));
   const uint64_t min_cycle_size = std::max<uint64_t>(announcement.plan.stripe_count * announcement.run_size, 1);
   return std::clamp<uint64_t>(cycle_size / min_cycle_size, 1, kMaxBatchesPerBlock);

@@ -49,10 +49,6 @@ struct TransferContext {
   const Address& get_address(MemberIndex node) const;
   std::string_view get_name(MemberIndex node) const;
   uint32_t get_site(MemberIndex node) const;
-  /// True if --max-site-rate is set, and applies to the data that `node` sends to this node.
-  bool is_behind_site_cap(MemberIndex node) const {
-    return get_announcement().max_site_rate < kUnlimitedRate && get_site(node) != get_site(self);
-  }
 
   /// Returns reuse_map, or an empty map if the member needs the skipped byte at `needed_offset`.
   const ReuseMap& select_reuse_map(Offset needed_offset, Offset literal_end) const {

@@ -29,7 +29,7 @@ Plan::Plan(const Roster& roster, const PlanParameters& parameters) : scopes_(ros
     throw UsageError(fmt::format("invalid sender site index {}: the roster has {} sites", parameters.sender_site,
                                  roster.site_names.size()));
   }
-  trees_ = build_stripe_trees(scopes_, parameters);
+  trees_ = build_stripe_trees(scopes_, parameters, roster.upstream_sites);
   for (const StripeTree& tree : trees_) child_indexes_.emplace_back(tree.parents);
 }
 

@@ -48,6 +48,8 @@ RosterChange compare_rosters(const Roster& previous, const Roster& next) {
       const RosterRow& previous_row = previous_rows[*member];
       --change.removed_count;
       change.rekeyed_count += row.public_key != previous_row.public_key;
+      change.rerouted_count +=
+          row.is_gateway != previous_row.is_gateway || row.upstream_site != previous_row.upstream_site;
       change.moved_count +=
           row.address != previous_row.address || row.site != previous_row.site || row.rack != previous_row.rack;
     } else {

@@ -7,8 +7,9 @@ namespace treecast {
 struct RosterChange {
   size_t added_count = 0;
   size_t removed_count = 0;
-  size_t moved_count = 0;    ///< Members with another address, site or rack.
-  size_t rekeyed_count = 0;  ///< Members whose public key is new, different or gone.
+  size_t moved_count = 0;     ///< Members with another address, site or rack.
+  size_t rekeyed_count = 0;   ///< Members whose public key is new, different or gone.
+  size_t rerouted_count = 0;  ///< Members that have become or ceased to be gateways, or have another upstream site.
 };
 
 RosterChange compare_rosters(const Roster& previous, const Roster& next);

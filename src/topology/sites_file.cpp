@@ -118,4 +118,15 @@ SitesFile parse_sites_file(std::string_view text, Roster roster) {
   return file;
 }
 
+std::vector<uint64_t> list_ingress_rates(const std::vector<std::optional<Rate>>& rates, const Roster& whole,
+                                         const Roster& subset) {
+  std::vector<uint64_t> subset_rates;
+  for (const std::string& name : subset.site_names) {
+    const auto site = static_cast<size_t>(std::ranges::find(whole.site_names, name) - whole.site_names.begin());
+    subset_rates.push_back(rates.at(site).value_or(Rate{}).bits_per_second);
+  }
+  if (std::ranges::max(subset_rates) == 0) subset_rates.clear();
+  return subset_rates;
+}
+
 }  // namespace treecast

@@ -20,9 +20,11 @@ constexpr uint32_t kMinDefaultMaxChildren = 2;
 
 class TreeBuilder {
  public:
-  TreeBuilder(const ScopeTree& scopes, const PlanParameters& parameters)
+  TreeBuilder(const ScopeTree& scopes, const PlanParameters& parameters,
+              const std::vector<std::optional<uint32_t>>& upstream_sites)
       : scopes_(scopes),
         parameters_(parameters),
+        upstream_sites_(upstream_sites),
         max_degree_(parameters.max_children > 0 ? parameters.max_children
                                                 : std::max(parameters.stripe_count, kMinDefaultMaxChildren)),
         degrees_(parameters.stripe_count, std::vector<uint32_t>(scopes.get_scope_count())),
@@ -32,7 +34,11 @@ class TreeBuilder {
   std::vector<StripeTree> build_trees() && {
     find_gateway_parts();
     for (ScopeIndex scope = scopes_.get_member_count(); scope < scopes_.get_scope_count(); ++scope) {
-      distribute_degrees(scope);
+      if (scopes_.get_group(scope).level == ScopeTree::Level::kFleet && !upstream_sites_.empty()) {
+        order_sites(scopes_.get_group(scope));
+      } else {
+        distribute_degrees(scope);
+      }
     }
     for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) {
       connect_scope(stripe, scopes_.get_outermost_scope(), kSenderIndex);
@@ -145,6 +151,34 @@ class TreeBuilder {
   /// when it gains or loses parts at its end.
   int64_t compute_preference(StripeIndex stripe, const ScopeTree::Group& group, int64_t part_index) const {
     return part_index % parameters_.stripe_count == stripe ? 2 * int64_t{group.part_count} - part_index : part_index;
+  }
+
+  /// The most edges that can leave `scope` in one stripe, if each of its members has at most max_degree_ children.
+  int64_t compute_max_degree(ScopeIndex scope) const {
+    return scopes_.is_member(scope) ? max_degree_ : scopes_.get_group(scope).part_count * (max_degree_ - 1) + 1;
+  }
+
+  /// Puts each site below its upstream site, or else below the sender's, in all stripes alike. The ranks are
+  /// breadth-first, as connect_scope() fills the slots. A site with too few members passes the excess to the next one.
+  void order_sites(const ScopeTree::Group& fleet) {
+    const std::span<const ScopeIndex> sites = get_parts(fleet);
+    std::vector<uint32_t> order{parameters_.sender_site};
+    size_t supplied_count = 1;
+    for (uint32_t rank = 0; rank < fleet.part_count; ++rank) {
+      const uint32_t supplier = order.at(rank);
+      for (uint32_t step = 1; step < fleet.part_count; ++step) {
+        const uint32_t site = (parameters_.sender_site + step) % fleet.part_count;
+        if (upstream_sites_[site].value_or(parameters_.sender_site) == supplier) order.push_back(site);
+      }
+      const auto degree = static_cast<uint32_t>(
+          std::min(static_cast<int64_t>(order.size() - supplied_count), compute_max_degree(sites[supplier])));
+      supplied_count += degree;
+      for (StripeIndex stripe = 0; stripe < parameters_.stripe_count; ++stripe) {
+        degrees_[stripe][sites[supplier]] = degree;
+        trees_[stripe].ranked_parts[fleet.part_offset + rank] = sites[supplier];
+        trees_[stripe].ranks[sites[supplier]] = rank;
+      }
+    }
   }
 
   void distribute_degrees(ScopeIndex scope) {
@@ -264,6 +298,7 @@ class TreeBuilder {
 
   const ScopeTree& scopes_;
   const PlanParameters& parameters_;
+  const std::vector<std::optional<uint32_t>>& upstream_sites_;
   int64_t max_degree_;
   std::vector<std::vector<uint32_t>> degrees_;                              ///< By stripe and scope index.
   std::map<ScopeIndex, std::map<StripeIndex, GatewayPart>> gateway_parts_;  ///< By group.
@@ -273,8 +308,9 @@ class TreeBuilder {
 
 }  // namespace
 
-std::vector<StripeTree> build_stripe_trees(const ScopeTree& scopes, const PlanParameters& parameters) {
-  return TreeBuilder(scopes, parameters).build_trees();
+std::vector<StripeTree> build_stripe_trees(const ScopeTree& scopes, const PlanParameters& parameters,
+                                           const std::vector<std::optional<uint32_t>>& upstream_sites) {
+  return TreeBuilder(scopes, parameters, upstream_sites).build_trees();
 }
 
 }  // namespace treecast

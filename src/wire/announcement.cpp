@@ -81,14 +81,6 @@ Rate Announcement::get_ingress_rate(uint32_t site) const {
   return site < ingress_rates.size() && ingress_rates[site] > 0 ? Rate{ingress_rates[site]} : max_site_rate;
 }
 
-Rate Announcement::find_min_ingress_rate(size_t site_count) const {
-  Rate rate = kUnlimitedRate;
-  for (uint32_t site = 0; site < site_count; ++site) {
-    if (site != plan.sender_site || is_sender_remote) rate = std::min(rate, get_ingress_rate(site));
-  }
-  return rate;
-}
-
 bool Announcement::is_valid() const {
   const bool has_valid_labels =
       is_valid_label(transfer.name) &&

@@ -209,8 +209,6 @@ struct Announcement {
   uint64_t get_notice_floor() const { return take_overs.empty() ? 0 : take_overs.back().generation; }
   /// The cap on the data that enters `site` from another.
   Rate get_ingress_rate(uint32_t site) const;
-  /// The lowest cap of a site other than the sender's. `site_count` is that of the roster.
-  Rate find_min_ingress_rate(size_t site_count) const;
   Duration get_rate_window() const { return std::chrono::milliseconds(rate_window_ms); }
 
   bool decode_version1(ByteView bytes);

@@ -2,6 +2,7 @@
 
 // Datagrams between the members of one site, which divide its ingress rate. See protocol/budget/site_budget.h.
 
+#include "base/codec.h"
 #include "base/rate.h"
 #include "wire/data_packet.h"
 
@@ -14,8 +15,9 @@ struct BudgetRequest {
   uint64_t size = 0;  ///< Zero for a probe, which any receiver answers at once.
   Rate rate;          ///< The payload that the site's ingress rate allows.
   bool is_stream = false;
+  uint8_t dscp = 0;  ///< For the reply.
 
-  void visit_fields(auto& visit) { visit(Fixed{token}, Fixed{timestamp}, size, rate, is_stream); }
+  void visit_fields(auto& visit) { visit(Fixed{token}, Fixed{timestamp}, size, rate, is_stream, dscp); }
 };
 
 /// Grants a request, or answers a probe.

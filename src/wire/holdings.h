@@ -62,11 +62,10 @@ struct StripeRoute {
   std::vector<uint64_t> detours;
   /// The node's first missing offset, if its own path is too slow for the stripe.
   std::optional<Offset> limited_offset;
-  bool is_stalled = false;   ///< The node receives nothing of the stripe, and is going to replace its own parent.
-  bool is_in_group = false;  ///< The group reaches the node, and so takes its part of the site's cap.
+  bool is_stalled = false;  ///< The node receives nothing of the stripe, and is going to replace its own parent.
 
   void visit_fields(auto& visit) {
-    visit(prospect, position, is_backlogged, parent, detours, limited_offset, is_stalled, is_in_group);
+    visit(prospect, position, is_backlogged, parent, detours, limited_offset, is_stalled);
   }
 };
 

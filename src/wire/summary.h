@@ -113,11 +113,11 @@ struct SubtreeStatistics {
   uint32_t baseless_member_count = 0;  ///< Members that hold no chunks of another version.
   uint64_t repair_bytes_sent = 0;
   uint64_t relay_bytes_sent = 0;
-  bool has_capped_gap = false;  ///< A member's gap in a stream waits for a share of --max-site-rate.
+  bool is_budget_limited = false;  ///< A member waits for its site's ingress rate.
 
   void visit_fields(auto& visit) {
     visit(rates, spool_windows, min_packet_size, baseless_member_count, repair_bytes_sent, relay_bytes_sent,
-          has_capped_gap);
+          is_budget_limited);
   }
 };
 

@@ -31,19 +31,24 @@ def test_reload_names_the_changed_settings_that_it_does_not_apply(start_cluster)
     config_path.write_text("max-rate = '80mbit'\nttl = 3\ndscp = 1\n[stream]\nstripes = 4\n")
     sender = start_running_stream(cluster, "--config", config_path, "--dscp", "2")
 
-    def reload_with(config):
+    def run_reload(config):
         config_path.write_text(config)
-        result = run_treecast("reload", "updates", "--stream", "--state-dir", sender.state_directory)
+        return run_treecast("reload", "updates", "--stream", "--state-dir", sender.state_directory)
+
+    def reload_with(config):
+        result = run_reload(config)
         assert result.returncode == 0, result.stderr
         return result.stdout.removeprefix("1 members: 0 added, 0 removed, 0 moved")
 
     # The command line and the section override the first two, and the third belongs to another command.
     overridden = "dscp = 3\nstripes = 2\nkeep-versions = 5\n"
     assert reload_with(overridden + "MAX_RATE = '80mbit'\n[stream]\nstripes = 4\nttl = 3\n") == "\n"
-    expected_warning = "changed, but not applied before a restart: eject-after, max-rate, ttl"
-    assert reload_with("max-rate = '8mbit'\neject-after = '9s'\nstripes = 4\n") == f"; {expected_warning}\n"
+    expected_warning = "changed, but not applied before a restart: eject-after, ttl"
+    reply = reload_with("max-rate = '8mbit'\neject-after = '9s'\nstripes = 4\n")
+    assert reply == f"; the rates are now max-rate 8mbit; {expected_warning}\n"
     assert expected_warning in sender.read_log()
-    assert "line 1: unknown key 'max-rates'" in reload_with("max-rates = '8mbit'\n")
+    refusal = run_reload("max-rates = '8mbit'\n")
+    assert refusal.returncode == 2 and "line 1: unknown key 'max-rates'" in refusal.stderr
 
 
 def test_sighup_of_a_receiver_names_the_changed_settings(create_cluster):

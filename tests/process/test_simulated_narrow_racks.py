@@ -1,6 +1,5 @@
 """Racks behind narrow links, in deterministic runs of treecast-sim."""
 
-from known_bugs import expect_bug, mark_open_bug
 from simulator_support import simulate_transfer
 from test_partial_partitions import MAX_STALL_S
 
@@ -21,14 +20,12 @@ def test_narrow_link_of_the_largest_rack_stalls_no_other_rack():
     assert result["longest_survivor_stall"]["duration_s"] <= MAX_STALL_S
 
 
-@mark_open_bug("bypass-exceeds-site-cap", strict=False)
 def test_site_that_bypasses_an_entry_takes_at_most_the_failover_peak():
     result = simulate_transfer(
         "--racks 4/2 --data-path relay --size 30MB --max-site-rate 10mbit --time-limit 25s "
         "--fault 2s:output-link-rate:node=0:500kbit 2s:queue:node=0:50kB"
     )
-    with expect_bug():
-        assert result["links"]["site_input_peak_mbit"][1] <= 13
+    assert result["links"]["site_input_peak_mbit"][1] <= 13
 
 
 def test_long_rack_queue_stalls_no_other_rack_of_a_large_capped_site():

@@ -299,7 +299,8 @@ class Network:
     def read_site_input_bytes(self, site: str) -> int:
         """Returns the total that the link of `site` has carried into it, with Ethernet headers."""
         device = self._get_taps(site)[1]
-        return int(self._switch.run_script(f"cat /sys/class/net/{device}/statistics/tx_bytes"))
+        lines = Path(f"/proc/{self._delay_lines[0].pid}/net/dev").read_text().replace(":", " ").splitlines()
+        return next(int(fields[9]) for fields in map(str.split, lines) if fields[0] == device)
 
     def get_site_ports(self, site: str) -> tuple[Namespace, str, str]:
         """Returns the namespace and the devices that receive the packets into and out of `site`."""

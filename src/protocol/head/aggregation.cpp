@@ -205,7 +205,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(statistics.rates, other.statistics->rates);
   append_all(statistics.spool_windows, other.statistics->spool_windows);
   statistics.min_packet_size = std::min(statistics.min_packet_size, other.statistics->min_packet_size);
-  statistics.has_capped_gap |= other.statistics->has_capped_gap;
+  statistics.is_budget_limited |= other.statistics->is_budget_limited;
   statistics.baseless_member_count += other.statistics->baseless_member_count;
   statistics.repair_bytes_sent += other.statistics->repair_bytes_sent;
   statistics.relay_bytes_sent += other.statistics->relay_bytes_sent;

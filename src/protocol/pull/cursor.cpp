@@ -9,14 +9,12 @@ namespace {
 constexpr Duration kPacingInterval = 25ms;
 /// The answers that arrive within this time share a review.
 constexpr Duration kMinReviewInterval = 4ms;
-/// The headers of the acknowledgment of a request, of its record, and of that record's last, partial packet.
-constexpr uint64_t kRequestOverhead = 200;
 
 }  // namespace
 
-Cursor::Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing,
-               std::span<Pacer> site_pacers, uint32_t index)
-    : context_(context), missing_(missing), site_pacers_(site_pacers) {
+Cursor::Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, BudgetAccount& account,
+               uint32_t index)
+    : context_(context), missing_(missing), account_(account) {
   for (StripeIndex stripe = 0; stripe < context.layout.get_stripe_count(); ++stripe)
     lanes_.emplace_back(context, peers, missing, index, stripe);
 }
@@ -41,7 +39,7 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
          .behind_end = behind_end_,
          .is_held_back = is_held_back,
          .is_repair = is_repair,
-         .is_capped = std::min(demand.max_rate, demand.max_site_rate) < kUnlimitedRate,
+         .is_capped = std::min(demand.max_rate, account_.get_rate()) < kUnlimitedRate,
          .is_backlogged = demand.is_backlogged});
   }
   if (is_review_due) {
@@ -106,14 +104,29 @@ void Cursor::update_overdue_end(Offset known_end, TimePoint now) {
   behind_end_ = find_passed_end(kBehindDelay);
 }
 
+// A request is charged when it is sent. One that waits at its supplier would arrive in a burst with all others that
+// wait, so only one quantum may do so. Its records tell how much more the supplier holds by then.
+bool Cursor::fit_to_budget(Lane::Assignment& assignment) const {
+  auto& [supplier, range] = assignment;
+  const uint64_t quantum = account_.get_quantum();
+  range.end = std::min(range.end, range.begin + quantum);
+  if (supplier->held.contains(range.begin)) {
+    range.end = std::min(range.end, supplier->held.end);
+    return true;
+  }
+  const Range earlier{0, range.begin};
+  const uint64_t waiting_size =
+      supplier->requested.count_values(earlier) - supplier->requested.count_values(supplier->held.intersect(earlier));
+  if (waiting_size > quantum / 2) return false;
+  range.end = std::min(range.end, range.begin + quantum - waiting_size);
+  return true;
+}
+
 void Cursor::send_requests(const CursorDemand& demand, PollTimer& timer) {
-  const Rate stripe_site_rate = std::max(demand.max_site_rate * (1.0 / static_cast<double>(lanes_.size())), Rate{1});
   const auto find_assignment = [&](StripeIndex stripe) {
     std::optional<Lane::Assignment> assignment = lanes_[stripe].find_assignment(timer.now);
-    if (assignment && context_.is_behind_site_cap(assignment->supplier->peer.get_node()) &&
-        !timer.is_due(site_pacers_[stripe].get_ready_time())) {
+    if (assignment && account_.is_charged(assignment->supplier->peer.get_node()) && !fit_to_budget(*assignment))
       assignment.reset();
-    }
     return assignment;
   };
   std::array<std::optional<Lane::Assignment>, kMaxStripeCount> assignments;
@@ -126,16 +139,18 @@ void Cursor::send_requests(const CursorDemand& demand, PollTimer& timer) {
     if (!*oldest || !timer.is_due(pacer_.get_ready_time())) return;
     auto& [supplier, range] = **oldest;
     const StripeIndex stripe = context_.layout.get_stripe(range.begin);
-    const bool enters_site = context_.is_behind_site_cap(supplier->peer.get_node());
-    const Rate rate = std::min(demand.max_rate, enters_site ? stripe_site_rate : kUnlimitedRate);
-    range.end = std::min(range.end, range.begin + std::max(rate.get_byte_count(kPacingInterval), kSmallBatchSize));
+    const bool is_charged = account_.is_charged(supplier->peer.get_node());
+    if (is_charged && (!account_.has_balance() || !timer.is_due(account_.get_ready_time()))) {
+      if (!account_.has_balance()) account_.add_demand();
+      oldest->reset();
+      continue;
+    }
+    range.end =
+        std::min(range.end, range.begin + std::max(demand.max_rate.get_byte_count(kPacingInterval), kSmallBatchSize));
     lanes_[stripe].send_request(**oldest, timer.now);
     if (demand.max_rate < kUnlimitedRate)
       pacer_.record_transmission(range.size(), demand.max_rate, timer.now, kPacingInterval);
-    // The members that import one stripe share its part of the cap.
-    if (enters_site)
-      site_pacers_[stripe].record_transmission((range.size() + kRequestOverhead) * (1 + supplier->site_client_count),
-                                               stripe_site_rate, timer.now, kPacingInterval);
+    if (is_charged) account_.charge_request(range.size(), timer.now);
     *oldest = find_assignment(stripe);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/budget/site_budget.h"
 #include "protocol/pull/lane.h"
 #include "protocol/rate/pacer.h"
 
@@ -15,16 +16,14 @@ struct CursorDemand {
   uint32_t group_stripes = 0;         ///< Bit mask of the stripes that the group delivers.
   std::span<const Offset> lost_ends;  ///< For each of those stripes: the bytes that are missing below this were lost.
   Rate max_rate = kUnlimitedRate;
-  Rate max_site_rate = kUnlimitedRate;  ///< For the bytes that all stripes together bring into the site.
-  bool is_held_back = false;            ///< See SlowdownDetector.
-  bool is_backlogged = false;           ///< See LaneDemand.
+  bool is_held_back = false;   ///< See SlowdownDetector.
+  bool is_backlogged = false;  ///< See LaneDemand.
 };
 
 /// The lanes of all stripes at one position of the log. Compares them with each other, and applies the rate caps.
 class Cursor {
  public:
-  /// `site_pacers` has one element for each stripe. All cursors share them.
-  Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, std::span<Pacer> site_pacers,
+  Cursor(const TransferContext& context, PeerTable& peers, const MissingBytes& missing, BudgetAccount& account,
          uint32_t index);
 
   /// Makes the next poll() review all requests.
@@ -45,6 +44,8 @@ class Cursor {
   /// True if most stripes can request nothing more until the prefix advances. A single stripe is its own prefix.
   bool is_at_horizon(const CursorDemand& demand) const;
   void update_overdue_end(Offset known_end, TimePoint now);
+  /// Shortens a request to another site. Returns false if it must not be sent yet.
+  bool fit_to_budget(Lane::Assignment& assignment) const;
   void send_requests(const CursorDemand& demand, PollTimer& timer);
 
   const TransferContext& context_;
@@ -58,7 +59,7 @@ class Cursor {
   TimePoint review_time_ = kInfinitePast;
   TimePoint latest_review_time_ = kInfinitePast;
   Pacer pacer_;
-  std::span<Pacer> site_pacers_;
+  BudgetAccount& account_;
 };
 
 }  // namespace treecast

@@ -94,9 +94,6 @@ Candidate* LaneRouter::handle_holdings(MemberIndex node, const StripeHoldings& h
   candidate->held = {holdings.need.offset, holdings.held_end};
   candidate->served_end = holdings.served_end;
   candidate->is_full = holdings.is_full;
-  candidate->site_client_count = std::ranges::count_if(holdings.importers, [&](uint64_t importer) {
-    return importer < context_.get_member_count() && context_.get_site(importer) == context_.get_site(context_.self);
-  });
   candidate->reply_time = now;
   if (!holdings.importers.empty() || !detours.empty()) add_candidates(CandidateKind::kPeer);
   if (!detours.empty() && state_ == State::kSearching) add_direct_candidate(detours.front(), CandidateKind::kNeighbour);

@@ -26,7 +26,6 @@ struct Candidate {
   bool is_behind = false;            ///< At its latest answer, this member's other stripes had left it behind.
   Offset served_end = 0;             ///< See StripeHoldings.
   bool is_full = false;              ///< See StripeHoldings.
-  uint32_t site_client_count = 0;    ///< The other members of this member's site that fetch the stripe from it.
   TimePoint query_time = kInfinitePast;
   TimePoint reply_time = kInfinitePast;
   TimePoint penalty_end = kInfinitePast;  ///< It has failed to deliver, so others come first until then.

@@ -18,7 +18,10 @@ class Peer {
 
   /// See PeerTable for `active_peers`.
   Peer(const TransferContext& context, MemberIndex node, std::vector<Peer*>& active_peers)
-      : context_(context), active_peers_(active_peers), node_(node), distance_(compute_distance(context, node)) {}
+      : context_(context),
+        active_peers_(active_peers),
+        node_(node),
+        distance_(compute_supply_distance(context, node)) {}
 
   /// These take effect in send_messages().
   void add_need(const Need& need, TimePoint now);

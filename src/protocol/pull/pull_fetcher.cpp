@@ -16,8 +16,6 @@ constexpr double kMinUnicastShare = 0.03;
 constexpr double kLiveHeadroom = 2.5;
 /// The group's data counts for at most this share of --catch-up-rate.
 constexpr double kMaxBackgroundGroupShare = 0.5;
-/// A stream's gap that waits for --max-site-rate slows the sender after this time.
-constexpr Duration kMaxCappedRepairTime = 1s;
 
 /// Goodput is bursty, so a member asks its neighbours while it is below this multiple of --min-rate.
 constexpr double kSurveyRateFactor = 2;
@@ -43,9 +41,11 @@ uint64_t compute_cycle_size(const StripeLayout& layout) { return layout.get_run_
 
 }  // namespace
 
-PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, Listener listener, TimePoint now)
+PullFetcher::PullFetcher(const TransferContext& context, Replica& replica, SiteBudget& budget, Listener listener,
+                         TimePoint now)
     : context_(context),
       replica_(replica),
+      budget_(budget),
       listener_(std::move(listener)),
       group_(context),
       window_(replica, context.reuse_map, context.get_announcement().run_size),
@@ -94,7 +94,6 @@ StripeRoute PullFetcher::get_route(Offset offset, Offset reuse_end) const {
   const Cursor& cursor = puller_->find_cursor(offset);
   StripeRoute route = cursor.get_lanes()[context_.layout.get_stripe(offset)].get_route();
   route.position = cursor.find_position();
-  route.is_in_group = get_group_stripes() != 0;
   route.is_backlogged = backlog_.get_duration(sample_time_) >= kOverdueDelay;
   return route;
 }
@@ -150,7 +149,8 @@ void PullFetcher::handle_beacon(const Beacon& beacon, MemberIndex origin, TimePo
 
 void PullFetcher::poll(bool is_background, PollTimer& timer) {
   if (!needs_data()) return stop(timer.now);
-  if (!puller_) puller_.emplace(context_, replica_, missing_);
+  if (!puller_) puller_.emplace(context_, replica_, missing_, account_.emplace(budget_, context_, timer.now));
+  account_->update(compute_payload_share(), timer.now);
   puller_->receive_records({std::bind_front(&PullFetcher::handle_payload, this), listener_.handle_skip}, timer.now);
   missing_.apply_skips();
   if (timer.now >= sample_time_ + kSampleInterval) {
@@ -165,12 +165,15 @@ void PullFetcher::poll(bool is_background, PollTimer& timer) {
 void PullFetcher::stop(TimePoint now) {
   group_.set_joined(false, now);
   puller_.reset();
+  account_.reset();
 }
 
 void PullFetcher::poll_group(PollTimer& timer) {
   const ReplicaStatus& status = replica_.get_status();
   is_group_oversized_ = (is_group_oversized_ || group_.is_data_blocked()) && packet_size_ < kStandardPacketSize;
-  group_.set_joined(context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended, timer.now);
+  group_.set_joined(
+      context_.is_active() && !is_lagging() && !context_.sender.is_group_suspended && !is_excluded_from_group(),
+      timer.now);
   const uint64_t max_backlog_size = compute_max_backlog_size(window_.get_size());
   group_.poll(status.backlog_size > max_backlog_size && status.spool_state == SpoolState::kWritable, timer.now);
   losses_.poll(missing_, get_known_end(timer.now), group_.get_reordering_delay(), timer);
@@ -180,7 +183,8 @@ void PullFetcher::poll_group(PollTimer& timer) {
                        !missing_.find_first({get_live_window().begin, group_.get_source_end()}).empty());
   for (StripeIndex stripe = 0; stripe < context_.layout.get_stripe_count(); ++stripe) {
     if (const std::optional<MemberIndex> parent = get_parent(stripe))
-      puller_->set_reception(stripe, group_.get_reception(stripe, *parent, timer.now));
+      puller_->set_reception(stripe, is_excluded_from_group() ? GroupReception::kSilent
+                                                              : group_.get_reception(stripe, *parent, timer.now));
   }
 }
 
@@ -190,25 +194,14 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   const uint32_t group_stripes = get_group_stripes();
   const Rate group_rate =
       context_.sender.rate * (static_cast<double>(std::popcount(group_stripes)) / context_.layout.get_stripe_count());
-  const auto subtract_rate = [&](Rate limit, Rate used_rate) {
+  const auto subtract_group_rate = [&](Rate limit) {
     return limit >= kUnlimitedRate ? kUnlimitedRate
-                                   : std::max(limit - used_rate, limit * (kMinUnicastShare + 2 * group_.get_loss()));
+                                   : std::max(limit - group_rate, limit * (kMinUnicastShare + 2 * group_.get_loss()));
   };
-  const auto subtract_group_rate = [&](Rate limit) { return subtract_rate(limit, group_rate); };
   // A new member has yet to learn the group's rate.
   const bool is_new = announcement.group.kind != GroupKind::kNone && context_.is_active() &&
                       timer.now < start_time_ + kRefreshInterval &&
                       (context_.sender.tick == 0 || group_.is_joining(timer.now));
-  const Rate site_group_rate =
-      is_new ? announcement.max_site_rate
-      : is_lagging() && announcement.max_site_rate < kUnlimitedRate && is_site_in_group(timer.now)
-          ? context_.sender.rate
-          : group_rate;
-  // The caps count whole IP packets, and requests count payload.
-  const uint32_t packet_size = std::min(announcement.max_packet_size, final_packet_size_.value_or(kMaxPacketSize));
-  const double payload_share =
-      static_cast<double>(compute_payload_size(packet_size, announcement.sender_address.get_header_size())) /
-      packet_size;
   const Rate cap =
       std::min(announcement.max_rate * kCatchUpHeadroom, is_background ? announcement.catch_up_rate : kUnlimitedRate);
 
@@ -224,9 +217,6 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
                     .group_stripes = has_missed_group_ ? 0 : group_stripes,
                     .lost_ends = losses_.get_lost_ends(),
                     .max_rate = group_stripes == context_.layout.get_stripe_mask() ? cap : subtract_group_rate(cap),
-                    .max_site_rate = announcement.max_site_rate < kUnlimitedRate
-                                         ? subtract_rate(announcement.max_site_rate * payload_share, site_group_rate)
-                                         : kUnlimitedRate,
                     .is_held_back = slowdown_.is_held_back(),
                     .is_backlogged = status.backlog_size > window_.get_size() / 8};
   CursorDemand backfill = live;
@@ -263,14 +253,11 @@ void PullFetcher::poll_puller(bool is_background, PollTimer& timer) {
   puller_->poll(live, backfill, timer);
 }
 
-bool PullFetcher::is_site_in_group(TimePoint now) const {
-  const auto is_in_group = [&](const Candidate& candidate) {
-    return candidate.get_distance() <= Distance::kSite && candidate.route && candidate.route->is_in_group &&
-           now - candidate.reply_time < 2 * kRefreshInterval;
-  };
-  return has_child_in_group_ || std::ranges::any_of(puller_->get_live_cursor().get_lanes(), [&](const Lane& lane) {
-           return std::ranges::any_of(lane.get_router().get_candidates(), is_in_group);
-         });
+double PullFetcher::compute_payload_share() const {
+  const Announcement& announcement = context_.get_announcement();
+  const uint32_t packet_size = std::min(announcement.max_packet_size, final_packet_size_.value_or(kMaxPacketSize));
+  return static_cast<double>(compute_payload_size(packet_size, announcement.sender_address.get_header_size())) /
+         packet_size;
 }
 
 bool PullFetcher::needs_data() const {
@@ -320,6 +307,7 @@ RateEstimate PullFetcher::get_estimate() const {
   const bool is_partial = group_stripes != 0 && group_stripes != context_.layout.get_stripe_mask();
   const double share = static_cast<double>(std::popcount(group_stripes)) / context_.layout.get_stripe_count();
   const Rate rate = is_partial ? network.rate * (1 / share) : network.rate;
+  if (is_budget_limited()) return {std::min(rate, backlog.rate), RateLimitCause::kMaxSiteRate};
   if (rate <= backlog.rate) return {rate, network.cause};
   const bool is_own_path = backlog.cause == RateLimitCause::kUpstream && (progress_.is_slow() || is_slow());
   return {backlog.rate, is_own_path ? std::max(network.cause, RateLimitCause::kQueueing) : backlog.cause};
@@ -332,6 +320,7 @@ bool PullFetcher::has_small_path() const {
 // Smaller packets cost all members, so unfinished probes are no reason for them. For less than the standard size, lost
 // probes are none either: the group's packets must have failed to arrive.
 uint32_t PullFetcher::get_group_packet_size() const {
+  if (is_excluded_from_group()) return kMaxPacketSize;
   if (is_group_oversized_) return packet_size_;
   return std::max(is_lagging() ? kMaxPacketSize : final_packet_size_.value_or(packet_size_), kStandardPacketSize);
 }
@@ -397,17 +386,6 @@ bool PullFetcher::is_group_policed() const {
   return loss > kMinPolicedLoss && group_.get_estimate().cause == RateLimitCause::kLoss && is_repaired;
 }
 
-bool PullFetcher::has_capped_gap(TimePoint now) const {
-  if (!context_.is_stream() || !puller_ || get_group_stripes() == 0) return false;
-  const uint64_t min_lag_size = context_.sender.rate.get_byte_count(kMaxCappedRepairTime);
-  return std::ranges::any_of(puller_->get_first_cursor().get_lanes(), [&](const Lane& lane) {
-    const Candidate* const parent = lane.get_router().get_parent();
-    const Offset offset = lane.get_needed_offset();
-    return parent && context_.is_behind_site_cap(parent->peer.get_node()) &&
-           offset + min_lag_size < get_known_end(now) && lane.find_held_end(Distance::kSite, now) == offset;
-  });
-}
-
 void PullFetcher::sample_progress(TimePoint now) {
   const Cursor& cursor = puller_->get_live_cursor();
   Duration min_round_trip_time = Duration::max();
@@ -456,7 +434,7 @@ void PullFetcher::sample_progress(TimePoint now) {
   capacity_.update(progress_, sample);
   const Rate unicast_rate = Rate::from_bytes(std::exchange(unicast_size_, 0), sample.interval);
   unicast_rate_ = update_average(unicast_rate_, unicast_rate, sample.interval, kOverdueDelay);
-  slowdown_.add_sample(unicast_rate, context_.sender.rate, sample.interval);
+  slowdown_.add_sample(unicast_rate, std::min(context_.sender.rate, account_->get_rate()), sample.interval);
   peak_unicast_rate_ =
       std::max(unicast_rate_, update_average(peak_unicast_rate_, unicast_rate_, sample.interval, kHorizon));
   backlog_.update(status.backlog_size > window_.get_size() / 2, now);

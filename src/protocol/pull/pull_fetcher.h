@@ -20,14 +20,12 @@ class PullFetcher {
     std::function<void(const Skip& skip)> handle_skip;
   };
 
-  PullFetcher(const TransferContext& context, Replica& replica, Listener listener, TimePoint now);
+  PullFetcher(const TransferContext& context, Replica& replica, SiteBudget& budget, Listener listener, TimePoint now);
 
   /// Takes any message of this transfer.
   void handle_message(const Message& message, TimePoint now);
   /// `packet_size` arrives on the binding that carries the reports. `is_final`: its probes have finished.
   void set_packet_size(uint32_t packet_size, bool is_final);
-  /// A member of this site that fetches from this one receives the group, whose data thus enters the site.
-  void set_child_in_group(bool has_child_in_group) { has_child_in_group_ = has_child_in_group; }
   /// Takes an authentic heartbeat of that binding.
   void handle_reply(const Heartbeat& reply, MemberIndex origin, TimePoint now) {
     group_.handle_reply(reply, origin, now);
@@ -64,8 +62,12 @@ class PullFetcher {
   /// True if the member's own link, CPU or disk limits its rate.
   bool is_slow() const { return (is_offered_data_ || sample_time_ < slow_end_) && needs_data(); }
   bool is_lagging() const { return progress_.is_lagging() && needs_data(); }
-  /// See SubtreeStatistics::has_capped_gap.
-  bool has_capped_gap(TimePoint now) const;
+  /// True if this member imports data, and mostly waits for its site's ingress rate.
+  bool is_budget_limited() const { return account_ && account_->is_limiting(); }
+  /// One member would draw all of the group's packets into the site, whatever its budget, so none of them joins.
+  bool is_excluded_from_group() const {
+    return account_ && account_->is_charged(kSenderIndex) && context_.get_announcement().group.kind != GroupKind::kNone;
+  }
   /// Bytes received in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
 
@@ -75,8 +77,8 @@ class PullFetcher {
   void count_arrival(Range offsets, uint64_t new_size);
   void handle_payload(Offset offset, const Payload& payload);
   uint32_t get_group_stripes() const;
-  /// True if another member of this site is known to receive the group.
-  bool is_site_in_group(TimePoint now) const;
+  /// The caps count whole IP packets, and requests count payload.
+  double compute_payload_share() const;
   Offset get_known_end(TimePoint now) const;
   /// The end of the sender's data, which a new member learns from its sources before any heartbeat arrives.
   Offset estimate_sent_end(TimePoint now) const;
@@ -90,6 +92,7 @@ class PullFetcher {
 
   const TransferContext& context_;
   Replica& replica_;
+  SiteBudget& budget_;
   Listener listener_;
   GroupListener group_;
   ReceiveWindow window_;
@@ -99,6 +102,7 @@ class PullFetcher {
   MissingBytes missing_;
   LossFrontier losses_;
   std::optional<NeighbourSurvey> survey_;  ///< Unset without --min-rate.
+  std::optional<BudgetAccount> account_;   ///< Set together with puller_.
   std::optional<Puller> puller_;           ///< Unset if the member needs no data.
   std::span<const Offset> awaited_ends_;
   TimePoint yield_end_ = kInfinitePast;  ///< Until then, the back-fill yields to relayed live bytes.
@@ -106,7 +110,6 @@ class PullFetcher {
   std::optional<uint32_t> final_packet_size_;  ///< Outlasts a change of the parent.
   bool is_group_oversized_ = false;
   bool has_received_group_data_ = false;
-  bool has_child_in_group_ = false;
   /// The group has passed the live window, so the member's gaps are no losses that its neighbours hardly share.
   bool has_missed_group_ = false;
   bool is_offered_data_ = false;          ///< By a neighbour.

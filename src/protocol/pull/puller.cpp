@@ -4,12 +4,14 @@
 
 namespace treecast {
 
-Puller::Puller(const TransferContext& context, const Replica& replica, const MissingBytes& missing)
+Puller::Puller(const TransferContext& context, const Replica& replica, const MissingBytes& missing,
+               BudgetAccount& account)
     : context_(context),
       replica_(replica),
       missing_(missing),
       token_(context.generate_token()),
-      live_(context, peers_, missing, site_pacers_, kLive),
+      account_(account),
+      live_(context, peers_, missing, account, kLive),
       receptions_(context.layout.get_stripe_count(), GroupReception::kUnknown),
       corrupt_frame_count_(replica.get_status().corrupt_frame_count) {}
 
@@ -90,7 +92,7 @@ void Puller::poll(const CursorDemand& live, const CursorDemand& backfill, PollTi
   }
   live_.poll(live, timer);
   if (!backfill.window.empty()) {
-    if (!backfill_) backfill_.emplace(context_, peers_, missing_, site_pacers_, kBackfill);
+    if (!backfill_) backfill_.emplace(context_, peers_, missing_, account_, kBackfill);
     backfill_->poll(backfill, timer);
   } else if (backfill_) {
     for (Lane& lane : backfill_->get_lanes()) lane.cancel_all_requests();

@@ -15,7 +15,7 @@ class Puller {
     std::function<void(const Skip& skip)> handle_skip;
   };
 
-  Puller(const TransferContext& context, const Replica& replica, const MissingBytes& missing);
+  Puller(const TransferContext& context, const Replica& replica, const MissingBytes& missing, BudgetAccount& account);
   Puller(const Puller&) = delete;
 
   void handle_holdings(const Holdings& holdings, MemberIndex origin, TimePoint now);
@@ -52,7 +52,7 @@ class Puller {
   const MissingBytes& missing_;
   const Token token_;
   PeerTable peers_{context_};
-  std::array<Pacer, kMaxStripeCount> site_pacers_;
+  BudgetAccount& account_;
   Cursor live_;
   std::optional<Cursor> backfill_;
   std::vector<GroupReception> receptions_;  ///< By stripe.

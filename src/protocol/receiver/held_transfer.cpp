@@ -231,10 +231,10 @@ void HeldTransfer::start_session(TimePoint now) {
   context_.environment.transport.add_roster({topology->roster, announcement_.value.generation, self,
                                              topology->parameters.sender_site, announcement_.value.sender_address});
   if (is_absent_from_roster()) return write_warning(describe_exclusion());
-  session_.emplace(
-      context_.environment,
-      MemberSession::Inputs{announcement_, topology, *self, *replica_, context_.verifier, notice_, vote_, roster_tag_},
-      now);
+  session_.emplace(context_.environment,
+                   MemberSession::Inputs{announcement_, topology, *self, *replica_, *context_.budget, context_.verifier,
+                                         notice_, vote_, roster_tag_},
+                   now);
   // The receiver may have been renamed. A notice of release 0.1.0 has a placeholder for the name.
   if (notice_ && notice_->member_name != version1::format_member_placeholder(*self) &&
       notice_->member_name != topology->roster.members[*self].name) {

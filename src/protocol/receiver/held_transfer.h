@@ -15,7 +15,8 @@ namespace treecast {
 /// What the parts of a ReceiverNode share.
 struct ReceiverContext : StateFollower::Inputs {
   ReplicaStore& replicas;
-  bool is_follower = false;  ///< Its transfers start no MemberSession.
+  bool is_follower = false;      ///< Its transfers start no MemberSession.
+  SiteBudget* budget = nullptr;  ///< Null for a follower.
 };
 
 /// Returns the key of the session that has sent a Request or a HoldingsQuery.

@@ -24,14 +24,6 @@ void remove_member(Summary& summary, MemberIndex member) {
   std::erase_if(summary.receipts, is_about_member);
 }
 
-bool has_site_child_in_group(const TransferContext& context, const PullServer& server) {
-  return std::ranges::any_of(server.get_children(), [&](const auto& entry) {
-    const GroupReport& report = entry.second.group;
-    return (report.direct_stripes | report.indirect_stripes) != 0 &&
-           compute_distance(context, entry.first) <= Distance::kSite;
-  });
-}
-
 }  // namespace
 
 MemberSession::MemberSession(Environment& environment, const Inputs& inputs, TimePoint now)
@@ -42,7 +34,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
                       ? find_signer(inputs.announcement, inputs.verifier)
                       : std::nullopt),
       fetcher_(
-          std::make_unique<PullFetcher>(context_, replica_,
+          std::make_unique<PullFetcher>(context_, replica_, inputs.budget,
                                         PullFetcher::Listener{std::bind_front(&MemberSession::forward_to_gateway, this),
                                                               std::bind_front(&MemberSession::handle_skip, this)},
                                         now)),
@@ -123,7 +115,6 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
     replica_.release(is_concluded ? kMaxOffset : context_.sender.release_offset);
   }
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
-  fetcher_->set_child_in_group(fetcher_->is_lagging() && has_site_child_in_group(context_, parent_role_.server));
   fetcher_->set_awaited_ends(parent_role_.server.get_awaited_ends());
   fetcher_->poll(is_background, timer);
   poll_gateways(timer);
@@ -338,8 +329,9 @@ Summary MemberSession::build_own_summary(TimePoint now) const {
   const ReplicaStatus& status = replica_.get_status();
   if (!is_ejected() && status.spool_window) summary.statistics->spool_windows.push_back({*status.spool_window, 1});
   if (!is_ejected() && status.spool_state == SpoolState::kWritable) {
-    summary.statistics->has_capped_gap = fetcher_->has_capped_gap(now);
-    summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
+    summary.statistics->is_budget_limited = fetcher_->is_budget_limited();
+    if (!fetcher_->is_excluded_from_group())
+      summary.statistics->rates.push_back({estimate.rate, 1, context_.self, estimate.cause});
   }
   summary.statistics->min_packet_size = fetcher_->get_group_packet_size();
   const auto add_condition = [&](Condition condition, bool is_true) {

@@ -16,6 +16,7 @@
 namespace treecast {
 
 class PullFetcher;
+class SiteBudget;
 
 /// One receiver's part in one generation of a transfer. Connects fetching, serving children and reporting.
 class MemberSession {
@@ -25,6 +26,7 @@ class MemberSession {
     std::shared_ptr<const Topology> topology;
     MemberIndex self;
     Replica& replica;
+    SiteBudget& budget;
     const Verifier& verifier;
     const std::optional<Notice>& notice;  ///< This receiver's latest; kept up to date by the owner.
     const Vote& vote;                     ///< Likewise. Has no members and no label.

@@ -1,5 +1,6 @@
 #include "protocol/receiver/receiver_node.h"
 
+#include "protocol/budget/site_budget.h"
 #include "protocol/identity/statements.h"
 #include "protocol/stream/extent_reply.h"
 
@@ -7,7 +8,9 @@ namespace treecast {
 
 ReceiverNode::ReceiverNode(Environment& environment, const Inputs& inputs, TimePoint now)
     : name_(inputs.name, inputs.is_host_name, inputs.states.load_namesakes()),
-      context_{{environment, name_, inputs.verifier, inputs.states}, inputs.replicas},
+      budget_(std::make_unique<SiteBudget>(environment)),
+      context_{
+          {environment, name_, inputs.verifier, inputs.states}, inputs.replicas, /*is_follower=*/false, budget_.get()},
       get_wall_time_us_(inputs.get_wall_time_us) {
   for (DesiredState& state : inputs.states.load_states()) add_slot(std::move(state));
   for (const StoredTransfer& stored : inputs.replicas.load_transfers()) {
@@ -17,7 +20,10 @@ ReceiverNode::ReceiverNode(Environment& environment, const Inputs& inputs, TimeP
   for (TransferSlot& slot : slots_) slot.finish_start();
 }
 
+ReceiverNode::~ReceiverNode() = default;
+
 void ReceiverNode::handle_message(const Message& message, const Address& source_address, TimePoint now) {
+  if (budget_->handle_message(message, source_address, now)) return;
   if (const auto* query = std::get_if<ExtentQuery>(&message.body)) {
     return answer_extent_query(*query, message, source_address, now);
   }
@@ -86,6 +92,7 @@ TimePoint ReceiverNode::poll(TimePoint now) {
   } else {
     for (Slot* slot : active_slots_) poll_slot(*slot, timer);
   }
+  budget_->poll(timer);
   return std::min(timer.get_next_deadline(), sweep_timer_.get_deadline());
 }
 

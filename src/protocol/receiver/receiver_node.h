@@ -21,6 +21,7 @@ class ReceiverNode final : public ResidentNode {
 
   /// Resumes the stored transfers.
   ReceiverNode(Environment& environment, const Inputs& inputs, TimePoint now);
+  ~ReceiverNode();
   ReceiverNode(const ReceiverNode&) = delete;
   ReceiverNode& operator=(const ReceiverNode&) = delete;
 
@@ -75,6 +76,7 @@ class ReceiverNode final : public ResidentNode {
   HeldTransfer* find_transfer(TransferId id);
 
   ReceiverName name_;
+  const std::unique_ptr<SiteBudget> budget_;
   const ReceiverContext context_;
   const std::function<uint64_t()> get_wall_time_us_;
   std::list<Slot> slots_;

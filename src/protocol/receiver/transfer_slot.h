@@ -58,7 +58,10 @@ class TransferSlot {
   };
 
   static ReceiverContext replace_verifier(const ReceiverContext& context, const Verifier& verifier) {
-    return {{context.environment, context.name, verifier, context.store}, context.replicas};
+    return {{context.environment, context.name, verifier, context.store},
+            context.replicas,
+            context.is_follower,
+            context.budget};
   }
   void adopt_announcement(const Signed<Announcement>& announcement, TimePoint now);
   /// True if the member has lost its stored transfer, and `announcement` may be older than that transfer's.

@@ -6,10 +6,6 @@ namespace {
 /// Longer than the failover of the root that carries the reports.
 constexpr Duration kBreakerSilence = 2s;
 constexpr double kFollowedQuantile = 0.25;
-/// A stream's share of --max-site-rate while a site has a gap, behind which the live data is of no use to it.
-constexpr double kLiveSiteShare = 0.5;
-/// --max-site-rate is the limit of members that report this share of it.
-constexpr double kMinCappedShare = 0.65;
 
 }  // namespace
 
@@ -45,19 +41,13 @@ void RateGovernor::update(const SubtreeStatistics& statistics, Duration feedback
   const double payload_share =
       static_cast<double>(compute_payload_size(packet_size, announcement.sender_address.get_header_size())) /
       packet_size;
-  const bool has_remote_site = context_.topology->roster.site_names.size() > 1;
-  const Rate site_cap =
-      statistics.has_capped_gap ? announcement.max_site_rate * kLiveSiteShare : announcement.max_site_rate;
-  const Rate cap = std::min(announcement.max_rate, has_remote_site ? site_cap : kUnlimitedRate);
-  const RateLimitCause cap_cause =
-      cap < announcement.max_rate ? RateLimitCause::kMaxSiteRate : RateLimitCause::kMaxRate;
-  if (decision_.rate > cap * payload_share) decision_ = {cap * payload_share + Rate{1}, cap_cause};
-  // Members that pull apply the site's cap themselves, and report a little less than they get.
-  const bool is_pulled = announcement.group.kind == GroupKind::kNone;
-  if (is_pulled && cap_cause == RateLimitCause::kMaxSiteRate && decision_.rate > cap * kMinCappedShare)
-    decision_ = {decision_.rate, cap_cause};
+  const Rate cap = announcement.max_rate * payload_share;
+  if (decision_.rate > cap) decision_ = {cap + Rate{1}, RateLimitCause::kMaxRate};
+  // A site's budget slows only that site. While the group still serves other members, its rate is theirs.
+  if (statistics.is_budget_limited && (announcement.group.kind == GroupKind::kNone || statistics.rates.empty()))
+    decision_ = {decision_.rate, RateLimitCause::kMaxSiteRate};
   if (lacks_feedback) decision_ = {std::min(decision_.rate * 0.1 + Rate{1}, kLowestRate), RateLimitCause::kNoFeedback};
-  decision_.max_rate = announcement.max_rate * payload_share + Rate{1};
+  decision_.max_rate = cap + Rate{1};
 }
 
 }  // namespace treecast

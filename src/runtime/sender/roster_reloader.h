@@ -7,7 +7,7 @@
 
 namespace treecast {
 
-/// Reads a running sender's roster file again, off the event loop because host names may resolve slowly.
+/// Reads a running sender's roster, sites and rates again, off the event loop because host names may resolve slowly.
 class RosterReloader {
  public:
   /// Switches the sender to the new configuration and returns true, or returns false to be called again later.
@@ -22,7 +22,7 @@ class RosterReloader {
   /// Responds once the roster is in force or refused.
   void request_reload(const ControlResponder& respond);
   void poll(const Applier& apply);
-  /// A SIGHUP is suspected for a while, unless it has changed the roster.
+  /// A SIGHUP is suspected for a while, unless it has changed anything.
   HangUp get_hang_up(TimePoint now) const { return event_.get_hang_up(now); }
 
  private:

@@ -48,6 +48,16 @@ Group resolve_group(const SenderOptions& options) {
           static_cast<uint8_t>(options.ttl)};
 }
 
+/// Requires announcement.min_rate.
+void apply_rate_caps(const std::optional<uint64_t>& max_rate, const std::optional<uint64_t>& max_site_rate,
+                     Announcement& announcement) {
+  announcement.max_rate = resolve_rate_cap("--max-rate", max_rate);
+  announcement.max_site_rate = resolve_rate_cap("--max-site-rate", max_site_rate);
+  if (announcement.min_rate > std::min(announcement.max_rate, announcement.max_site_rate)) {
+    throw UsageError("--min-rate " + format_rate(announcement.min_rate) + " is above --max-rate or --max-site-rate");
+  }
+}
+
 Announcement build_announcement(const SenderOptions& options, const Address& listen_address, const Route& route) {
   require_range("--dscp", options.dscp, 0, 63);
   if (options.mtu) require_range("--mtu", *options.mtu, kMinPacketSize, kMaxPacketSize);
@@ -56,15 +66,11 @@ Announcement build_announcement(const SenderOptions& options, const Address& lis
       .group = resolve_group(options),
       .dscp = static_cast<uint8_t>(options.dscp),
       .max_packet_size = options.mtu.value_or(std::clamp(route.mtu, kMinPacketSize, kMaxPacketSize)),
-      .max_rate = resolve_rate_cap("--max-rate", options.max_rate),
-      .max_site_rate = resolve_rate_cap("--max-site-rate", options.max_site_rate),
       .catch_up_rate = resolve_rate_cap("--catch-up-rate", options.catch_up_rate),
       .min_rate = {options.min_rate.value_or(0)},
       .rate_window_ms = static_cast<uint32_t>(validate_duration("--rate-window", options.rate_window) / 1ms)};
   announcement.run_size = compute_run_size(announcement.max_packet_size, announcement.sender_address.get_header_size());
-  if (announcement.min_rate > std::min(announcement.max_rate, announcement.max_site_rate)) {
-    throw UsageError("--min-rate " + format_rate(announcement.min_rate) + " is above --max-rate or --max-site-rate");
-  }
+  apply_rate_caps(options.max_rate, options.max_site_rate, announcement);
   if (!options.multicast_group.empty() &&
       announcement.group.address.is_ipv4() != announcement.sender_address.is_ipv4()) {
     throw UsageError(fmt::format("--multicast {} and the sender's address {} are of different IP versions",
@@ -139,9 +145,11 @@ std::filesystem::path resolve_report_file(const std::filesystem::path& report_fi
 void apply_roster(const SenderOptions& options, Roster roster, SendConfiguration& configuration) {
   const Announcement& announcement = configuration.announcement;
   check_sender_address(announcement.sender_address, roster);
-  const PlanParameters plan{
-      options.stripe_count, options.max_children, resolve_own_site(options.site, roster, announcement.sender_address),
-      options.chains_sites || (announcement.group.kind == GroupKind::kNone && !options.has_independent_sites)};
+  // Sites with settings differ, and a chain would let a fast one wait for a slow one.
+  const bool are_sites_alike = options.sites_file.empty() && !options.has_independent_sites;
+  const PlanParameters plan{options.stripe_count, options.max_children,
+                            resolve_own_site(options.site, roster, announcement.sender_address),
+                            options.chains_sites || (announcement.group.kind == GroupKind::kNone && are_sites_alike)};
   const std::shared_ptr<const Topology> whole = build_topology(std::move(roster), plan);
   configuration.topology =
       options.selectors.empty() ? whole : restrict_topology(*whole, select_members(whole->roster, options.selectors));
@@ -168,6 +176,7 @@ SendConfiguration resolve_send_configuration(const SenderOptions& options) {
       .start_wall_time = start_wall_time,
       .key = keys.front(),
       .scoped_earlier_keys = earlier_keys,
+      .ingress_rates = ingress_rates,
       // The type is named, because GCC 12 destroys a nested braced aggregate twice if a later initializer throws.
       .endpoint = EndpointOptions{listen_address, options.interface_name,
                                   resolve_address_option("--fanout", options.fanout_address)},
@@ -187,7 +196,32 @@ SendConfiguration reload_send_roster(const SenderOptions& options, SendConfigura
   if (!options.sites_file.empty()) require_regular_file("--sites", options.sites_file);
   const SitesFile file = read_roster_files(options.roster_file, options.sites_file);
   apply_roster(options, continue_roster(configuration.whole_topology->roster, file.roster), configuration);
+  configuration.ingress_rates = file.ingress_rates;
+  if (options.update_rates) {
+    std::optional<uint64_t> max_rate = options.max_rate;
+    std::optional<uint64_t> max_site_rate = options.max_site_rate;
+    options.update_rates(max_rate, max_site_rate);
+    apply_rate_caps(max_rate, max_site_rate, configuration.announcement);
+  }
   return configuration;
+}
+
+bool has_other_rates(const SendConfiguration& previous, const SendConfiguration& next) {
+  const auto list_rates = [](const SendConfiguration& configuration) {
+    const Roster& roster = configuration.whole_topology->roster;
+    return std::tuple(configuration.announcement.max_rate, configuration.announcement.max_site_rate,
+                      list_ingress_rates(configuration.ingress_rates, roster, roster));
+  };
+  return list_rates(previous) != list_rates(next);
+}
+
+void announce_rates(const SendConfiguration& configuration, const Topology& topology, Announcement& announcement) {
+  const Topology& whole = *configuration.whole_topology;
+  announcement.max_rate = configuration.announcement.max_rate;
+  announcement.max_site_rate = configuration.announcement.max_site_rate;
+  announcement.ingress_rates = list_ingress_rates(configuration.ingress_rates, whole.roster, topology.roster);
+  announcement.is_sender_remote = whole.roster.site_names[whole.parameters.sender_site] !=
+                                  topology.roster.site_names[topology.parameters.sender_site];
 }
 
 std::optional<Address> find_new_sender_address(const SendConfiguration& configuration, const Address& address) {

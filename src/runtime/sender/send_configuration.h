@@ -20,6 +20,7 @@ struct SendConfiguration {
   std::vector<PublicKey> earlier_keys;         ///< Of those, the valid ones for the run's name. See apply_key_scopes().
   std::shared_ptr<const Topology> topology;    ///< Of the selected members.
   std::shared_ptr<const Topology> whole_topology;  ///< The same without --only.
+  std::vector<std::optional<Rate>> ingress_rates;  ///< By the site of whole_topology.
   EndpointOptions endpoint;
   std::optional<Address> metrics_address;
   Announcement announcement;  ///< Lacks the transfer, the generation and the port of sender_address.
@@ -33,8 +34,12 @@ struct SendConfiguration {
 
 /// Blocks, and changes nothing. Throws UsageError, or Error if there is no route to the roster.
 SendConfiguration resolve_send_configuration(const SenderOptions& options);
-/// Returns `configuration` with the topologies and the policy for today's roster file. Blocks, and throws UsageError.
+/// Returns `configuration` with today's topologies, policy and rates. Blocks, and throws UsageError.
 SendConfiguration reload_send_roster(const SenderOptions& options, SendConfiguration configuration);
+/// True if a reload from `previous` to `next` changes a rate that the announcement carries.
+bool has_other_rates(const SendConfiguration& previous, const SendConfiguration& next);
+/// Sets the rates of `announcement`, for a run with the members of `topology`.
+void announce_rates(const SendConfiguration& configuration, const Topology& topology, Announcement& announcement);
 
 /// Returns the address that replaces `address`, with the same port, once this host has lost it and has another.
 std::optional<Address> find_new_sender_address(const SendConfiguration& configuration, const Address& address);

@@ -318,23 +318,28 @@ bool SendRun::switch_configuration(const SendConfiguration& next) {
   if (operation_->get_verdict()) throw Error("the send has already reached its verdict");
   if (!session_) throw Error("`revoke` and `retire` cannot reload their roster");
   const TimePoint now = TimePoint::clock::now();
-  if (!reload_deadline_) {
+  // A change of rates alone needs no majority.
+  const bool changes_roster = next.whole_topology->encoded_roster != configuration_.whole_topology->encoded_roster;
+  if (changes_roster && !reload_deadline_) {
     quorum_.set_roster(next.whole_topology);
     reload_deadline_ = now + kReloadTimeout;
   }
-  if (!quorum_.is_roster_final() && now >= reload_deadline_) {
+  const bool awaits_majority = changes_roster && !quorum_.is_roster_final();
+  if (awaits_majority && now >= reload_deadline_) {
     const std::string shortfall = quorum_.describe_shortfall(quorum_.find_voters(&Vote::is_durable), "the change");
     quorum_.set_roster(configuration_.whole_topology);
     reload_deadline_.reset();
     throw Error("a roster change needs a majority of the previous roster and of the new one: " + shortfall);
   }
-  const auto handover = quorum_.is_roster_final() ? session_->prepare_handover() : std::nullopt;
+  const auto handover = awaits_majority ? std::nullopt : session_->prepare_handover();
   if (!handover || !eject_responders_.empty()) return false;
   reload_deadline_.reset();
   announcement_.generation = archive_.begin_run(false, 0);
   configuration_.topology = next.topology;
   configuration_.whole_topology = next.whole_topology;
   configuration_.policy = next.policy;
+  configuration_.ingress_rates = next.ingress_rates;
+  configuration_.announcement = next.announcement;
   create_session(handover);
   return true;
 }
@@ -386,6 +391,7 @@ void SendRun::create_session(const std::optional<SenderSession::Handover>& hando
   const SenderTransfer<SenderSource>& transfer = input_->get_transfer();
   const std::string& label = transfer.identity.version;
   topology_ = add_suppliers();
+  announce_rates(configuration_, *topology_, announcement_);
   // The majority of a take-over must include a member that has confirmed each byte. An empty membership confirms none.
   if (const auto member_count = static_cast<uint32_t>(topology_->roster.members.size());
       transfer.identity.kind == TransferKind::kStream && member_count > 1) {

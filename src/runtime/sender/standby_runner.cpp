@@ -175,7 +175,9 @@ std::optional<StandbyDecision> StandbyRunner::wait_for_decision(StandbyCommand& 
 }
 
 void StandbyRunner::reload_configuration() try {
-  SendConfiguration next = convert_system_errors([&] { return resolve_send_configuration(options_); });
+  SenderOptions options = options_;
+  if (options.update_rates) options.update_rates(options.max_rate, options.max_site_rate);
+  SendConfiguration next = convert_system_errors([&] { return resolve_send_configuration(options); });
   apply_key_scopes(next, description_.name);
   next.start_time = configuration_.start_time;
   next.start_wall_time = configuration_.start_wall_time;

@@ -47,6 +47,27 @@ RC_GTEST_PROP(Plan, EachStripeEntersEachSiteRackAndHostOnce, ()) {
   }
 }
 
+RC_GTEST_PROP(Plan, EachSiteIsSuppliedByItsUpstreamSite, ()) {
+  Roster roster = generate_roster();
+  PlanParameters parameters = generate_parameters(roster);
+  parameters.max_children = kMaxSiteCount;
+  const auto site_count = static_cast<uint32_t>(roster.site_names.size());
+  roster.upstream_sites.resize(site_count);
+  for (uint32_t site = 1; site < site_count; ++site) {
+    if (*rc::gen::arbitrary<bool>()) roster.upstream_sites[site] = *rc::gen::inRange(0U, site);
+  }
+  const Plan plan(roster, parameters);
+  for (StripeIndex stripe = 0; stripe < plan.get_stripe_count(); ++stripe) {
+    for (MemberIndex member = 0; member < roster.members.size(); ++member) {
+      const MemberIndex parent = plan.get_parent(stripe, member);
+      const uint32_t site = roster.members[member].site;
+      if (parent == kSenderIndex || roster.members[parent].site == site) continue;
+      RC_ASSERT(roster.members[parent].site == roster.upstream_sites[site].value_or(parameters.sender_site));
+      RC_ASSERT(plan.precedes(stripe, parent, member));
+    }
+  }
+}
+
 /// Returns the host load if the hosts of the sender's site share the extra WAN edges evenly.
 size_t compute_even_load(const Roster& roster, const PlanParameters& parameters) {
   std::set<uint32_t> local_hosts;
