@@ -55,7 +55,35 @@ Real processes: `python3 -m bench.host_keys --bytes 300000000 --receivers 6`, at
 
 No byte of a push is encrypted twice. A push that only the CPU limits was not timed.
 
+## Review
+
+A model that had written none of this code read it against the threat model: `crypto/`, `protocol/identity`, both handshakes, the object responder, each reply that the sender counts,
+and the signed reports. This section is model-written. The findings come from reading; no attack was run, and each fix has a test of its guard.
+
+| Finding | Result |
+| --- | --- |
+| **A removed host could decrypt a stream's later bytes.** The key of an `ObjectQuery` depends only on what the query names, and the cookie travelled in the clear. The host could put known bytes into a member's buffer with a data packet under the cluster key, query them in another's name to learn the key stream, and query again once the real bytes had replaced them. The holes of a frame file gave away its key stream in the same way | Fixed twice, since a forged `ExtentReply` can also make an honest node send the query: a query proves the key for its ranges, and a member sends only stored bytes |
+| **A forged registration made the report list a keyed member as `joined_late`**, and not as `delivered`. The ledger took the highest `first_offset` from either source | Fixed: only a claim sets it for a keyed member |
+| **Majority reads between members have only the cluster key**, so one host can answer for all, and a returning member publishes a revoked or retired version | Open, and documented; see below |
+| A member that hears heartbeats skips that read, and heartbeats have only the cluster key too. Replaying a committed announcement has the same effect | The same |
+| The threat model omitted forged answers to `inventory` and `doctor`, a forged release point, forged extents that cause a gap, and versions that were pushed before every row had a key | Documented |
+
+Found sound: two rows cannot cancel each other's MACs, because the key derivation includes both Ed25519 keys; a reply's MAC covers the query's token; an impostor's connection fails
+for both transports; a group key is bound to its generation; an older roster does not unlock a later version; a report's signature covers its exact bytes.
+
+The two open findings need one fix each, and either alone gains nothing:
+
+| Path | Option | Why it is not built |
+| --- | --- | --- |
+| The read | A signature of each member | An estimated 170 kB and 2,500 verifications for each reader at 5,000 members |
+| The read | Pairwise MACs from a random sample that doubles until most of it has answered | Cheap, exact for small rosters, and the likely design |
+| The heartbeats | Always do that read | A member that reaches only its parents could no longer publish |
+| The heartbeats | A MAC of the sender in each admission | Admissions could no longer be shared by many members |
+| The heartbeats | Heads hash their children's nonces, and the sender signs the root | The likely design. It changes the report tree's timing |
+
+Even with both, whoever can drop packets keeps a revocation from a member that already holds the version. `revoke` reports that member as ejected.
+
 ## Not done
 
-- Majority reads between members, and the samples of clocks and kept logs, have only the cluster key.
+- The samples of clocks and kept logs have only the cluster key.
 - A receipt cannot be merged, so a head that dies just after the verdict takes its subtree's receipts with it.

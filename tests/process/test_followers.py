@@ -172,6 +172,52 @@ def test_followers_supply_each_other_and_replace_a_lost_one(create_cluster):
     assert sum_sent_bytes(cluster.receivers) - sent_size < 3 * 8 * MB
 
 
+def test_follower_leaves_a_hung_follower(create_cluster):
+    cluster, [supplier, follower] = start_fleet(create_cluster, member_count=1, follower_count=2)
+    for host in (supplier, follower):
+        start_follower(host, cluster.receivers[0], *FOLLOW_DATASET)
+        wait_for_log(host, "following the member")
+    source = push_version(cluster, 1, 6 * MB, "--catch-up-rate", "16mbit")
+    wait_for_part(follower)
+    supplier.process.pause()
+    wait_for_current(cluster, follower, "v1", source)
+
+
+def test_follower_leaves_a_member_with_a_damaged_copy(create_cluster):
+    cluster, [follower] = start_fleet(create_cluster)
+    member = cluster.receivers[0]
+    source = push_version(cluster, 1, 4 * MB)
+    member.process.terminate()
+    cluster.start_receivers([member])
+    wait_until(lambda: member.get_transfer(DATASET).get("state") == "complete", "the copy is verified again")
+    for path in member.get_current_directory(DATASET).rglob("*"):
+        if path.is_file() and path.stat().st_size > 0:
+            path.chmod(0o644)
+            flip_bit(path)
+    start_follower(follower, member, *FOLLOW_DATASET)
+    wait_for_current(cluster, follower, "v1", source)
+
+
+def test_follower_of_a_member_that_is_cut_off_still_learns_of_a_push(create_cluster):
+    cluster, [follower] = start_fleet(create_cluster, data_path=DataPath.NAMESPACE_RELAY)
+    member = cluster.receivers[2]
+    start_follower(follower, member, *FOLLOW_DATASET)
+    wait_for_current(cluster, follower, "v1", push_version(cluster, 1))
+    network = cluster.get_network()
+    follower_host = network[follower.placement.host]
+    network[member.placement.host].block_from(*(host for host in network.hosts if host is not follower_host))
+    source = generate_source(cluster, seed=2)
+    cluster.start_send(source, DATASET, "--version", "v2", *ONE_EJECTION).wait_for_report(3)
+    wait_for_current(cluster, follower, "v2", source)
+    assert probe_gate(member, "v2") == 1
+
+
+def test_member_refuses_followers_beyond_its_limit(create_cluster):
+    cluster, [follower] = start_fleet(create_cluster, member_count=1)
+    start_follower(follower, cluster.receivers[0], *(f"--dataset=name{index}" for index in range(257)))
+    wait_for_warning(follower, "has no room for another follower")
+
+
 def test_followers_need_only_outgoing_connections(create_cluster):
     cluster, followers = start_fleet(create_cluster, follower_count=2, data_path=DataPath.NAMESPACE_RELAY)
     source = push_version(cluster, 1)

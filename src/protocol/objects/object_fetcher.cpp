@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/backoff.h"
+#include "protocol/objects/query_proof.h"
 
 namespace treecast {
 namespace {
@@ -51,7 +52,7 @@ ObjectFetcher::ObjectFetcher(Environment& environment, Inputs inputs, TimePoint 
 ObjectFetcher::~ObjectFetcher() { environment_.object_router.fetchers_.erase(query_.transfer_tag); }
 
 void ObjectFetcher::handle_cookie(const ObjectCookie& reply) {
-  if (reply.cookie == query_.cookie) return;
+  if (reply.cookie == cookie_) return;
   std::optional<StreamCipherKey> key;
   if (!reply.key_box.empty()) {
     const std::optional<Bytes> bytes =
@@ -60,7 +61,7 @@ void ObjectFetcher::handle_cookie(const ObjectCookie& reply) {
     std::ranges::copy(*bytes, key.emplace().begin());
   }
   key_ = key;
-  query_.cookie = reply.cookie;
+  cookie_ = reply.cookie;
   outstanding_.clear();
 }
 
@@ -141,6 +142,7 @@ bool ObjectFetcher::send_query(TimePoint now) {
   }
   if (query_.ranges.empty()) return false;
   query_.timestamp = to_timestamp(now);
+  query_.cookie = compute_query_proof(cookie_, key_, query_.ranges);
   environment_.transport.send_message({.address = inputs_.supplier, .channel = inputs_.channel},
                                       {query_, inputs_.channel.id, inputs_.origin});
   outstanding_.push_back(query_.ranges);

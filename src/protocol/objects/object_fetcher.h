@@ -48,6 +48,7 @@ class ObjectFetcher {
 
   Environment& environment_;
   Inputs inputs_;
+  uint64_t cookie_ = 0;
   ObjectQuery query_;                   ///< The latest.
   std::vector<RangeSet> outstanding_;   ///< The ranges of each outstanding query, the oldest first.
   std::optional<StreamCipherKey> key_;  ///< From the cookie in query_.

@@ -3,6 +3,7 @@
 #include "crypto/key_derivation.h"
 #include "crypto/sha256.h"
 #include "protocol/empty_log.h"
+#include "protocol/objects/query_proof.h"
 
 namespace treecast {
 namespace {
@@ -47,7 +48,7 @@ StreamCipherKey derive_object_key(Environment& environment, const ObjectQuery& q
   return derive_key(*environment.object_secret, info);
 }
 
-/// Changes with `key`, so a query that repeats it comes from a fetcher that has the box of that key.
+/// Changes with `key`, so that the fetcher opens the box of a new key.
 uint64_t compute_cookie(Environment& environment, const Address& address, const std::optional<StreamCipherKey>& key) {
   if (!environment.cookie_secret) environment.cookie_secret = environment.generate_random();
   std::string input = fmt::format("{:016x}{}", *environment.cookie_secret, address.to_string());
@@ -68,7 +69,8 @@ std::optional<ObjectResponder> ObjectResponder::accept_query(Environment& enviro
   const Destination destination{.address = source_address, .channel = {.id = message.transfer_id, .dscp = query.dscp}};
   const auto key = reader ? std::optional(derive_object_key(environment, query, *reader)) : std::nullopt;
   const uint64_t cookie = is_source_expected && !key ? 0 : compute_cookie(environment, source_address, key);
-  if (query.cookie == cookie) return ObjectResponder(environment.transport, destination, query, key);
+  if (query.cookie == compute_query_proof(cookie, key, query.ranges))
+    return ObjectResponder(environment.transport, destination, query, key);
   environment.transport.send_message(
       destination, {ObjectCookie{query.transfer_tag, cookie, key ? seal_box(reader->public_key, *key) : Bytes()},
                     message.transfer_id});
@@ -92,7 +94,7 @@ void ObjectResponder::send_bytes(ByteView bytes, Offset offset) {
     send_range(reader, reader.get_available().find_first_overlap(range));
 }
 
-void ObjectResponder::send_log(LogReader& log, const StripeLayout& layout) {
+void ObjectResponder::send_log(LogReader& log, const RangeSet& verified, const StripeLayout& layout) {
   if (query_.ranges.empty()) return;
   // Whole runs, because a load for each queried range would limit the rate.
   Range ahead = log.get_available().find_first_overlap({query_.ranges.get_ranges().front().begin, kMaxOffset});
@@ -100,7 +102,8 @@ void ObjectResponder::send_log(LogReader& log, const StripeLayout& layout) {
     const Range run = ahead.intersect({0, layout.get_run_end(ahead.begin)});
     ahead.begin = run.end;
     if (!log.prefetch(run)) continue;
-    for (const Range range : query_.ranges.get_ranges()) send_range(log, range.intersect(run));
+    for (const Range range : query_.ranges.get_ranges())
+      send_range(log, verified.find_first_overlap(range.intersect(run)));
   }
 }
 
@@ -117,8 +120,8 @@ void ObjectResponder::send_range(LogReader& reader, Range range) {
   }
 }
 
-void answer_object_query(const TransferContext& context, LogReader& log, const Message& message,
-                         const Address& source_address, const Verifier* verifier) {
+void answer_object_query(const TransferContext& context, LogReader& log, const RangeSet& verified,
+                         const Message& message, const Address& source_address, const Verifier* verifier) {
   const Announcement& announcement = context.get_announcement();
   const ObjectId& object = std::get<ObjectQuery>(message.body).object;
   const bool is_source_expected = message.transfer_id == announcement.transfer.id &&
@@ -138,7 +141,7 @@ void answer_object_query(const TransferContext& context, LogReader& log, const M
                                                              is_source_expected, reader)
                              : ObjectResponder::accept_sender_query(context.environment, *verifier, message,
                                                                     source_address, announcement.generation);
-  if (responder) responder->send_log(log, StripeLayout{announcement});
+  if (responder) responder->send_log(log, verified, StripeLayout{announcement});
 }
 
 }  // namespace treecast

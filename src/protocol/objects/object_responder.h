@@ -27,8 +27,9 @@ class ObjectResponder {
 
   /// Sends the queried part of `bytes`, which start at `offset` of the object.
   void send_bytes(ByteView bytes, Offset offset = 0);
-  /// Sends the queried bytes that are in RAM, and starts to load those that follow.
-  void send_log(LogReader& log, const StripeLayout& layout);
+  /// Sends the queried bytes that are in RAM, and starts to load those that follow. Omits those outside `verified`: any
+  /// holder of the cluster key can put bytes into a replica's buffer, and would learn the key stream at their offsets.
+  void send_log(LogReader& log, const RangeSet& verified, const StripeLayout& layout);
 
  private:
   ObjectResponder(Transport& transport, const Destination& destination, ObjectQuery query,
@@ -45,7 +46,7 @@ class ObjectResponder {
 
 /// Answers `message`, an ObjectQuery, if it names the roster of `context` or, for a stream, its `log`.
 /// A receiver passes the `verifier` of the stream's senders.
-void answer_object_query(const TransferContext& context, LogReader& log, const Message& message,
-                         const Address& source_address, const Verifier* verifier = nullptr);
+void answer_object_query(const TransferContext& context, LogReader& log, const RangeSet& verified,
+                         const Message& message, const Address& source_address, const Verifier* verifier = nullptr);
 
 }  // namespace treecast

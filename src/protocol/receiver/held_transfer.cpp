@@ -100,7 +100,7 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
       query && !session_ && announcement_.value.is_fenced && query->object == ObjectId::from_stream(get_id())) {
     if (auto responder = ObjectResponder::accept_sender_query(context_.environment, context_.verifier, message,
                                                               source_address, announcement_.value.generation))
-      responder->send_log(*replica_, StripeLayout{announcement_.value});
+      responder->send_log(*replica_, replica_->get_stored(), StripeLayout{announcement_.value});
   }
   if (!session_ || (notice != nullptr && !handle_notice(*notice, message.origin))) return;
   if (notice != nullptr) {
@@ -110,7 +110,8 @@ void HeldTransfer::handle_message(const Message& message, const Address& source_
       context.send(kSenderIndex, NoticeAcknowledgment{notice->value.sequence_number});
   }
   if (std::holds_alternative<ObjectQuery>(message.body)) {
-    return answer_object_query(session_->get_context(), *replica_, message, source_address, &context_.verifier);
+    return answer_object_query(session_->get_context(), *replica_, replica_->get_stored(), message, source_address,
+                               &context_.verifier);
   }
   session_->handle_message(message, source_address, now);
 }

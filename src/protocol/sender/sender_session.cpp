@@ -160,7 +160,7 @@ void SenderSession::handle_message(const Message& message, const Address& source
     answer_extent_query(*query, message.origin);
   } else {
     if (std::holds_alternative<ObjectQuery>(message.body))
-      answer_object_query(context_, source_, message, source_address);
+      answer_object_query(context_, source_, source_.get_available(), message, source_address);
     if (const auto* refusal = std::get_if<Refusal>(&message.body)) handle_refusal(*refusal, message.origin, now);
     group_key_.handle_message(message);
     fork_detector_.handle_message(message, now);
@@ -306,7 +306,7 @@ void SenderSession::handle_report(const Report& report, TimePoint now) {
   leadership_check_.record_claims(summary.claims);
   ejection_policy_.record_feedback();
   context_.sender.epoch = ledger_.get_epoch();
-  parent_role_.collector.forward_admissions(summary.registrations);
+  parent_role_.collector.forward_admissions(report.summary.registrations);
   for (const MemberEvent& event : std::span(events_).subspan(first_event_index)) {
     // A restarted member may have lost the notice that it acknowledged.
     if (event.kind != MemberEvent::Kind::kPublished && members_[event.member].notice)

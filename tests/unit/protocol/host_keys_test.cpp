@@ -166,13 +166,13 @@ TEST(GroupKeyHolderTest, OnlyTheNamedMemberOpensAGrantOfItsGeneration) {
 }
 
 /// Returns what `client` obtains of the stream's log from `server`.
-std::string fetch_log(KeyedNode&& client, KeyedNode& server) {
+std::string fetch_log(KeyedNode&& client, KeyedNode& server, const RangeSet& verified = {{0, 1000}}) {
   ConstantLog log;
   const Verifier verifier({kSenderKey});
   ObjectFetcher fetcher(client.environment, describe_header_fetch(client.context, 0, 70, 200), {});
   for (PollTimer timer({}); !fetcher.poll(timer) && !client.messages.empty();) {
     for (const Message& query : std::exchange(client.messages, {}))
-      answer_object_query(server.context, log, query, Address::from_ipv4(1, 2), &verifier);
+      answer_object_query(server.context, log, verified, query, Address::from_ipv4(1, 2), &verifier);
     for (const Message& reply : std::exchange(server.messages, {}))
       client.environment.object_router.handle_message(reply);
     for (const auto& [header, bytes] : std::exchange(server.data, {})) {
@@ -181,6 +181,37 @@ std::string fetch_log(KeyedNode&& client, KeyedNode& server) {
     }
   }
   return std::string(as_text(fetcher.get_bytes()));
+}
+
+TEST(EncryptedLogTest, OmitsBytesThatAreNotVerified) {
+  KeyedNode server(0);
+  EXPECT_EQ(fetch_log(KeyedNode(1), server, {{0, 100}}), std::string(30, 'x'));
+}
+
+TEST(EncryptedLogTest, QueryNeedsTheKeyForEachRange) {
+  KeyedNode server(0);
+  KeyedNode client(1);
+  ConstantLog log;
+  const auto count_data_replies = [&](const Message& query) {
+    answer_object_query(server.context, log, log.get_available(), query, Address::from_ipv4(1, 2));
+    return std::exchange(server.data, {}).size();
+  };
+  ObjectFetcher fetcher(client.environment, describe_header_fetch(client.context, 0, 70, 200), {});
+  PollTimer timer({});
+  fetcher.poll(timer);
+  Message query = client.messages.back();
+  EXPECT_EQ(count_data_replies(query), 0);
+  const Message cookie_reply = server.messages.back();
+  std::get<ObjectQuery>(query.body).cookie = std::get<ObjectCookie>(cookie_reply.body).cookie;
+  EXPECT_EQ(count_data_replies(query), 0);
+
+  client.environment.object_router.handle_message(cookie_reply);
+  PollTimer later_timer(timer.now + 1ms);
+  fetcher.poll(later_timer);
+  query = client.messages.back();
+  EXPECT_EQ(count_data_replies(query), 1);
+  std::get<ObjectQuery>(query.body).ranges = {{300, 400}};
+  EXPECT_EQ(count_data_replies(query), 0);
 }
 
 TEST(EncryptedLogTest, OnlyAMemberOrATrustedSenderReadsIt) {

@@ -2,6 +2,7 @@
 
 #include "base/hex.h"
 #include "connector_node.h"
+#include "crypto/follower_key.h"
 #include "protocol/identity/receipts.h"
 #include "runtime/report_signature.h"
 
@@ -60,6 +61,31 @@ TEST_P(MemberAuthenticationTest, OnlyTheOwnerOfAHostKeyConnectsAsItsMember) {
   EXPECT_EQ(connect_as(0, create_identity(2)), std::nullopt);
   EXPECT_EQ(connect_as(0, nullptr), std::nullopt);
   EXPECT_EQ(connect_as(2, nullptr), std::nullopt);
+}
+
+TEST(FollowerAuthenticationTest, EachServiceAcceptsOnlyItsOwnSecrets) {
+  const ReceiverKey key = generate_receiver_key();
+  const std::vector<ClusterKey> secrets{derive_follower_key(key).sender.cluster_key};
+  ConnectorNode server({key}, "tcp", Address::from_ipv4(0x7f4e0001, 0));
+  ConnectorNode client({key}, "tcp");
+  const auto member_listener = server.get_connector().open_listener({.channel = {1}});
+  const auto follower_listener = server.get_connector().open_listener({.follower_secrets = secrets});
+  const auto connect = [&](const Service& service) {
+    return client.get_connector().open_connection(server.runtime->get_local_address(), service);
+  };
+  const auto identity = create_identity(1);
+  const auto to_members = connect({.channel = {1}, .identity = identity, .follower_secrets = secrets});
+  const auto with_cluster_key = connect({.identity = identity, .follower_secrets = {key.cluster_key}});
+  const auto follower = connect({.identity = identity, .follower_secrets = secrets});
+  std::vector<std::unique_ptr<Connection>> accepted;
+  ASSERT_TRUE(run_until({&client, &server}, [&] {
+    EXPECT_FALSE(member_listener->accept_connection());
+    while (auto connection = follower_listener->accept_connection()) accepted.push_back(std::move(connection));
+    return !accepted.empty() && to_members->get_state() == ConnectionState::kClosed &&
+           with_cluster_key->get_state() == ConnectionState::kClosed;
+  }));
+  ASSERT_EQ(accepted.size(), 1);
+  EXPECT_EQ(accepted.front()->get_follower_key(), identity->get_public_key());
 }
 
 INSTANTIATE_TEST_SUITE_P(Engines, MemberAuthenticationTest, testing::Values("tcp", "datagram"));

@@ -84,6 +84,16 @@ TEST_F(HostKeys, RepairHeadCannotRaiseTheOffsetOfAStream) {
   EXPECT_LE(get_record(kVictim).confirmed_end, transfer_->disks[kVictim].durable_end);
 }
 
+TEST_F(HostKeys, RepairHeadCannotReportALateJoinForAnotherMember) {
+  forge_ = [this](NodeIndex source, Summary& summary) {
+    if (source == find_report_parent(kVictim) && !get_record(kVictim).was_seen())
+      summary.registrations.push_back({kVictim, 1, 1000});
+  };
+  const Json result = run_transfer("--racks 20,20,20/20,20,20 --size 5MB --stream-rate 40mbit --host-keys 100%");
+  EXPECT_EQ(result["is_delivered"], true) << result;
+  EXPECT_EQ(get_record(kVictim).first_offset, 0);
+}
+
 TEST_F(HostKeys, HonestFleetHasNoRejectionUnderFaults) {
   for (const char* options : {"--host-keys 100%", "--host-keys 50% --data-path relay",
                               "--host-keys 100% --data-path islands --stream-rate 40mbit"}) {
