@@ -39,6 +39,15 @@ std::string describe_refusal(FollowRefusal refusal) {
   }
 }
 
+/// False if the two requests differ in more than the follower's progress.
+bool has_same_subject(const FollowRequest& request, const FollowRequest& other) {
+  const auto summarize = [](const FollowRequest& query) {
+    const FollowerNeed need = query.need.value_or(FollowerNeed());
+    return std::tuple(need.transfer_id, need.generation, query.refresh_token);
+  };
+  return summarize(request) == summarize(other);
+}
+
 bool is_trimmed(const FollowStatus& status) { return status.log && status.log->retained_begin > 0; }
 
 /// True if the member has the needed byte, or is level with a sender that has yet to produce it.
@@ -64,7 +73,8 @@ bool Upstream::poll(FollowRequest request, const RecordHandler& handle_record, P
   if (!link_) connect(request.state, timer);
   if (!link_) return false;
   const bool has_new_status = poll_link(request, handle_record, timer);
-  if (status_) poll_probe(request, handle_record, timer);
+  // Any other member would seem better than one that has not yet been asked about the log.
+  if (status_ && has_same_subject(request, answered_request_)) poll_probe(request, handle_record, timer);
   return has_new_status && status_;
 }
 
@@ -100,14 +110,11 @@ bool Upstream::poll_link(FollowRequest request, const RecordHandler& handle_reco
   if (reply) {
     if (reply->record) handle_record(*reply->record);
     accept_status(std::move(reply->status));
+    answered_request_ = request_;
   }
-  const auto summarize = [](const FollowRequest& query) {
-    const FollowerNeed need = query.need.value_or(FollowerNeed());
-    return std::tuple(need.transfer_id, need.generation, query.refresh_token);
-  };
   const Duration interval = request.kind == TransferKind::kStream ? kStreamQueryInterval : kDatasetQueryInterval;
   if (!link_->is_awaiting_reply() &&
-      (summarize(request) != summarize(request_) || timer.is_due(link_->get_request_time() + interval))) {
+      (!has_same_subject(request, request_) || timer.is_due(link_->get_request_time() + interval))) {
     request.peer_address = peer_address_;
     request_ = request;
     link_->send_request(std::move(request), timer);

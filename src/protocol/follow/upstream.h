@@ -65,6 +65,7 @@ class Upstream {
   std::optional<Address> peer_address_;  ///< For link_.
   FollowRequest request_;                ///< The latest on link_.
   std::optional<FollowStatus> status_;
+  FollowRequest answered_request_;  ///< By status_.
   std::optional<FollowLink> probe_;
   TimePoint probe_time_;
   size_t probe_count_ = 0;
