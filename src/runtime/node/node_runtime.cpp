@@ -22,6 +22,8 @@ constexpr Duration kPauseThreshold = 100ms;
 constexpr Duration kMaxDrainTime = 100ms;
 /// The kernel neither paces nor acknowledges data in datagrams, so the loop stays responsive for this long after any.
 constexpr Duration kDatagramDataTimeout = 100ms;
+/// Longer than the pause of a node that relays one stripe of a stream which is dense enough for bulk mode.
+constexpr Duration kRelayTimeout = 1s;
 
 void write_protocol_log(LogLevel level, const std::string& text) {
   constexpr std::array kSeverities{LogSeverity::kDebug, LogSeverity::kInfo, LogSeverity::kWarning};
@@ -99,8 +101,11 @@ bool NodeRuntime::uses_bulk_mode(TimePoint now) const {
   return allows_bulk_mode_ && tcp_connections_ && now > datagram_data_time_ + kDatagramDataTimeout;
 }
 
+bool NodeRuntime::is_relaying(TimePoint now) const { return now < relay_time_ + kRelayTimeout; }
+
 TimePoint NodeRuntime::compute_wake_time(TimePoint now) {
   const ProtocolCounters& counters = environment_.counters;
+  if (std::exchange(relayed_size_, counters.relay_bytes_sent) != counters.relay_bytes_sent) relay_time_ = now;
   const uint64_t active_size = counters.payload_bytes_received - counters.group_bytes_received +
                                counters.relay_bytes_sent + counters.repair_bytes_sent;
   const bool is_passive = std::exchange(active_size_, active_size) == active_size && counters.group_bytes_received > 0;

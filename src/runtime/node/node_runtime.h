@@ -31,8 +31,10 @@ class NodeRuntime {
   void send_inventory_message(const InventoryMessage& message, const Address& destination, size_t key_index);
   void change_address(const Address& address) { endpoint_.change_address(address); }
 
-  /// In bulk mode, dense traffic waits for several milliseconds, so that it shares a turn. That suits datasets only.
+  /// In bulk mode, dense traffic waits for several milliseconds, so that it shares a turn.
   void allow_bulk_mode(bool is_allowed) { allows_bulk_mode_ = is_allowed; }
+  /// True if this node has lately served data that was no repair of the group's.
+  bool is_relaying(TimePoint now) const;
 
   EventLoop& get_loop() { return loop_; }
   WorkerPool& get_workers() { return workers_; }
@@ -81,7 +83,9 @@ class NodeRuntime {
   bool allows_bulk_mode_ = false;
   /// Of the latest packet from a datagram connection, or to a group.
   TimePoint datagram_data_time_ = kInfinitePast;
-  uint64_t packet_count_ = 0;                    ///< Received. A jumbo packet counts as several standard ones.
+  uint64_t packet_count_ = 0;  ///< Received. A jumbo packet counts as several standard ones.
+  uint64_t relayed_size_ = 0;  ///< Until the previous turn.
+  TimePoint relay_time_ = kInfinitePast;
   uint64_t active_size_ = 0;                     ///< The data received by unicast or sent, until the previous turn.
   const uint8_t* datagram_end_ = nullptr;        ///< Of the latest datagram.
   TimePoint read_time_;                          ///< Of the latest datagram.

@@ -258,7 +258,9 @@ class Receiver::Implementation final : private PacketSink {
     if (damage_check_timer_.restart_if_due(now)) maintain_storage();
     if (watchdog_timer_.restart_if_due(now) && options_.on_watchdog) options_.on_watchdog();
     if (disk_store_.take_state_change()) hook_runner_.request_scan();
-    runtime_.allow_bulk_mode(!disk_store_.is_latency_sensitive());
+    // The members that request a stream from this one may have readers.
+    const bool relays_stream = disk_store_.has_open_stream() && runtime_.is_relaying(now);
+    runtime_.allow_bulk_mode(!disk_store_.is_latency_sensitive() && !relays_stream);
     return std::min({node_->poll(now), follower_server_.poll(now), disk_store_.poll(now),
                      audit_.poll(now, disk_store_.is_rehashing()), refresh_status(now), hook_runner_.poll(now),
                      control_server_.poll(now), doctor_responder_.poll(now), damage_check_timer_.get_deadline(),

@@ -30,12 +30,13 @@ class DiskReplica final : public Replica {
   /// True if a stopped replica has read what is stored, and cannot publish it.
   bool is_stalled() const;
   const TransferIdentity& get_transfer() const { return context_.transfer; }
-  /// True for an open stream, and while a dataset takes bytes from the local disk, at a rate that depends on how soon
+  /// True while a reader follows a stream, and while bytes come from the local disk, at a rate that depends on how soon
   /// the event loop starts the next jobs.
   bool is_latency_sensitive() const {
-    return pipeline_ && (context_.transfer.kind == TransferKind::kStream || context_.status.is_loading ||
-                         !context_.window.get_skipped().empty());
+    return pipeline_ &&
+           (context_.sink->has_live_reader() || context_.status.is_loading || !context_.window.get_skipped().empty());
   }
+  bool is_open_stream() const { return pipeline_ && context_.transfer.kind == TransferKind::kStream; }
   /// True if this replica's staged files may be deleted for `other`. Call restart_verification() after that.
   bool yields_space_to(const Announcement& other) const;
   void restart_verification();

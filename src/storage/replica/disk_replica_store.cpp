@@ -101,7 +101,7 @@ TimePoint DiskReplicaStore::poll(TimePoint now) {
   unpublished_replicas_.clear();
   auditor_.resume_deferred_audits();
   failed_transfer_ids_.clear();
-  is_latency_sensitive_ = false;
+  is_latency_sensitive_ = has_open_stream_ = false;
   const Duration stall_time = executor_monitor_.update_stall_time(now);
   const bool is_sweep = sweep_timer_.start_poll(replicas_.size(), now);
   if (is_sweep) active_replicas_.clear();
@@ -118,6 +118,7 @@ TimePoint DiskReplicaStore::poll(TimePoint now) {
         !replica->is_stalled())
       unpublished_replicas_.push_back(entry);
     is_latency_sensitive_ |= replica->is_latency_sensitive();
+    has_open_stream_ |= replica->is_open_stream();
     if (replica->get_status().failure) failed_transfer_ids_.insert(replica->get_transfer().id);
   }
   return deadline;

@@ -60,8 +60,9 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   /// memory. Call it after every poll of the protocol, and no later than the returned deadline. Cheap. Where it finds
   /// damage, a job's completion follows, after which the protocol is polled.
   TimePoint poll(TimePoint now);
-  /// True if that was so for any replica at the last poll(). See DiskReplica.
+  /// These two are true if that was so for any replica at the last poll(). See DiskReplica.
   bool is_latency_sensitive() const { return is_latency_sensitive_; }
+  bool has_open_stream() const { return has_open_stream_; }
   /// True once after each save_state(), which may have switched a `current` link.
   bool take_state_change() { return std::exchange(has_state_change_, false); }
   /// Looks, in the background, for marks left by Catalog::mark_damaged(), and re-verifies and repairs the replicas
@@ -110,6 +111,7 @@ class DiskReplicaStore final : public ReplicaStore, public StateStore {
   VersionSweeper sweeper_{file_system_, options_.data_directory, executors_};
   bool has_state_change_ = false;
   bool is_latency_sensitive_ = false;
+  bool has_open_stream_ = false;
   std::set<TransferId> failed_transfer_ids_;                 ///< At the last poll().
   JobScope query_jobs_{[](const std::exception_ptr&) {}};    ///< The querying sender repeats its query.
   JobScope reclaim_jobs_{[](const std::exception_ptr&) {}};  ///< The replicas report a failing disk.
