@@ -25,7 +25,11 @@ PacketRun divide_into_packets(uint64_t size, uint32_t payload_size, uint32_t ove
 /// Carries packets without encoding or encrypting them.
 class Node::Path final : public PacketPath {
  public:
-  Path(Node& node, const Destination& peer, ConnectionEnd end) : node_(node), peer_(peer), end_(end) {}
+  Path(Node& node, const Destination& peer, ConnectionEnd end) : node_(node), peer_(peer), end_(end) {
+    node.counters_.max_connection_count = std::max(node.counters_.max_connection_count, ++node.connection_count_);
+  }
+  Path(const Path&) = delete;
+  ~Path() override { --node_.connection_count_; }
 
   Bytes get_hello() const override { return {}; }
   bool accept_hello(ByteView /*hello*/) override { return true; }

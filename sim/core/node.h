@@ -49,6 +49,7 @@ struct NodeCounters {
   uint64_t messages_received = 0;
   uint64_t socket_overflow_packets = 0;
   uint64_t wire_bytes_sent = 0;
+  uint64_t max_connection_count = 0;  ///< At one time, of both ends.
   uint64_t polls = 0;
   uint64_t busy_polls = 0;  ///< Polls that returned a deadline that had already passed.
   std::array<uint64_t, std::variant_size_v<MessageBody>> messages_sent{};  ///< By index in MessageBody.
@@ -165,6 +166,7 @@ class Node final : private Transport, private PacketNetwork {
   Environment environment_;
   NodeCounters counters_;
 
+  uint64_t connection_count_ = 0;
   std::unique_ptr<DatagramConnector> connector_;
   std::unique_ptr<Process> process_;
   uint64_t kill_count_ = 0;

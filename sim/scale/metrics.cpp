@@ -229,6 +229,7 @@ Json Metrics::describe_sender() const {
   packet_rates["max_1s"] = find_peak_rate(sender_packet_rates_);
   return {{"packets_received_per_s", packet_rates},
           {"messages_received_max_1s", find_peak_rate(sender_message_rates_)},
+          {"max_connections", sender.get_counters().max_connection_count},
           {"wire_bytes_sent_over_size", divide_by_content_size(sender.get_counters().wire_bytes_sent)},
           {"share_of_repairs", divide(sender.get_environment().counters.repair_bytes_sent,
                                       sum_counter(cluster_, &ProtocolCounters::repair_bytes_sent))}};
@@ -244,12 +245,15 @@ Json Metrics::model_direct_feedback() const {
 Json Metrics::describe_busiest_head() const {
   uint64_t wire_byte_count = 0;
   uint64_t message_count = 0;
+  uint64_t connection_count = 0;
   for (MemberIndex member = 0; member < cluster_.get_receiver_count(); ++member) {
     const NodeCounters& counters = cluster_.get_node(member).get_counters();
     wire_byte_count = std::max(wire_byte_count, counters.wire_bytes_sent);
     message_count = std::max(message_count, counters.messages_received);
+    connection_count = std::max(connection_count, counters.max_connection_count);
   }
   return {{"wire_bytes_sent_over_size", divide_by_content_size(wire_byte_count)},
+          {"max_connections", connection_count},
           {"messages_received_per_s", divide(message_count, to_seconds(cluster_.get_time()))}};
 }
 

@@ -25,7 +25,7 @@ void ReadingMember::handle_message(const Message& message, const Address& source
   if (const auto* offer = std::get_if<StateOffer>(&message.body)) {
     follower_.handle_offer(*offer, source_address, now);
   } else if (const auto* query = std::get_if<ObjectQuery>(&message.body)) {
-    supply_object(node_.get_environment(), follower_.find_object(query->object.digest), message, source_address);
+    supply_object(node_.get_environment(), follower_.find_object(query->object), message, source_address);
   } else {
     follower_.handle_read_message(message, source_address, now);
   }

@@ -8,10 +8,11 @@
 namespace treecast {
 
 enum class ObjectKind : uint8_t {
-  kDigested,   ///< An encoded roster or DesiredState, named by `digest`.
-  kStreamLog,  ///< Named by `log_id`.
-  kFrameFile,  ///< A dataset's log without its content bytes, named by `name` and `log_id`.
-  kMaxValue = kFrameFile
+  kDigested,      ///< An encoded roster or DesiredState, named by `digest`.
+  kStreamLog,     ///< Named by `log_id`.
+  kFrameFile,     ///< A dataset's log without its content bytes, named by `name` and `log_id`.
+  kPackedRoster,  ///< Named by `digest` and `base_tag`. See protocol/objects/packed_roster.h.
+  kMaxValue = kPackedRoster
 };
 
 struct ObjectId {
@@ -19,11 +20,12 @@ struct ObjectId {
   TransferId log_id = 0;
   std::string name;
   Digest digest{};
+  uint64_t base_tag = 0;
 
   static ObjectId from_reference(const ObjectReference& reference) { return {.digest = reference.digest}; }
   static ObjectId from_stream(TransferId transfer_id) { return {ObjectKind::kStreamLog, transfer_id}; }
   bool operator==(const ObjectId&) const = default;
-  void visit_fields(auto& visit) { visit(kind, Fixed{log_id}, name, digest); }
+  void visit_fields(auto& visit) { visit(kind, Fixed{log_id}, name, digest, Fixed{base_tag}); }
 };
 
 /// Answered with data packets, whose offsets are those of the object and whose timestamps count up from `timestamp`.
@@ -53,8 +55,10 @@ struct ObjectCookie {
   /// If not empty, the object's bytes are encrypted, and this is the StreamCipherKey, sealed to the origin of the
   /// query.
   Bytes key_box;
+  /// Instead of a cookie: the query has reached beyond the end of a packed roster, whose size only the supplier knows.
+  uint64_t object_size = 0;
 
-  void visit_fields(auto& visit) { visit(Fixed{transfer_tag}, Fixed{cookie}, key_box); }
+  void visit_fields(auto& visit) { visit(Fixed{transfer_tag}, Fixed{cookie}, key_box, object_size); }
 };
 
 }  // namespace treecast

@@ -2,6 +2,8 @@
 
 // What a subtree tells the sender. Heads merge their children's summaries with their own, in stripe 0.
 
+#include <tuple>
+
 #include "crypto/mac.h"
 #include "wire/announcement.h"
 
@@ -30,9 +32,17 @@ struct Registration {
   MemberIndex member = 0;
   uint64_t incarnation = 0;
   uint64_t first_offset = 0;  ///< The content offset at which it joined a stream late. Its claims cover no byte below.
+  /// If not empty, a head registers all these members, of which `member` is the first. See RegistrationBundler.
+  /// An Admission omits them.
+  RangeSet bundled_members;
 
-  auto operator<=>(const Registration&) const = default;
-  void visit_fields(auto& visit) { visit(member, Fixed{incarnation}, first_offset); }
+  using Key = std::tuple<MemberIndex, uint64_t, uint64_t>;
+  Key get_key() const { return {member, incarnation, first_offset}; }
+  RangeSet get_members() const {
+    return bundled_members.empty() ? RangeSet{Range::from_value(member)} : bundled_members;
+  }
+  bool operator==(const Registration&) const = default;
+  void visit_fields(auto& visit) { visit(member, Fixed{incarnation}, first_offset, bundled_members); }
 };
 
 constexpr size_t kMaxDetailSize = 160;

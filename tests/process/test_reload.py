@@ -49,6 +49,32 @@ def test_reload_adds_removes_and_readdresses_members_of_a_stream(create_cluster)
     assert (transfer["ejection_reason"], transfer["durable_offset"]) == ("removed", MB)
 
 
+def test_reload_of_a_roster_that_travels_packed(create_cluster):
+    """Long rack names make the roster exceed one packet. Old members fetch the difference, and the new one all."""
+    cluster = create_cluster(12, loss=0.02)
+    cluster.start_receivers(cluster.receivers)
+
+    def write_long_roster(members):
+        rows = [f"{member.name},{member.address},site0,{member.name * 25}\n" for member in members]
+        cluster.roster_path.write_text("name,address,site,rack\n" + "".join(rows))
+
+    removed, *kept, added = cluster.receivers
+    write_long_roster([removed, *kept])
+    readers = [StreamReader(cluster, member, STREAM) for member in kept]
+    sender, sender_input = cluster.start_stream(STREAM.name)
+    sender_input.write(CONTENT[:MB])
+    wait_until(lambda: all(reader.get_offset() == MB for reader in readers), "the first half is read")
+    write_long_roster([*kept, added])
+    assert reload_roster(sender, "--stream").stdout == "11 members: 1 added, 1 removed, 0 moved\n"
+
+    sender_input.write(CONTENT[MB:])
+    sender_input.close()
+    assert sender.wait_for_report()["delivered"] == [member.name for member in [*kept, added]]
+    for reader in [*readers, StreamReader(cluster, added, STREAM)]:
+        reader.wait_for_end()
+    assert min(path.stat().st_size for path in (added.data_directory / "rosters").iterdir()) > 1500
+
+
 def test_bad_roster_changes_nothing_and_a_removed_member_can_return(cluster):
     sender, sender_input, readers = start_half_read_stream(cluster, cluster.receivers)
     cluster.roster_path.write_text(cluster.roster_path.read_text() + "r0000,127.9.0.1\n")

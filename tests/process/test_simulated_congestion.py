@@ -77,7 +77,6 @@ def test_single_stripe_ejects_no_child_of_an_entry_with_a_narrow_upload():
 
 
 @pytest.mark.slow
-@mark_open_bug("large-roster-confirms-late", strict=False)
 def test_admission_rate_suffices_for_the_largest_roster():
     member_count, max_member_count = 8000, 100_000
     result = simulate_delivery(
@@ -85,8 +84,7 @@ def test_admission_rate_suffices_for_the_largest_roster():
         "--stripes 1 --coalesce 5ms"
     )
     admission_time_s = result["verdict_s"] - result["completion_s"]["max"]
-    with expect_bug():
-        assert admission_time_s * max_member_count / member_count <= MAX_STALL_S
+    assert admission_time_s * max_member_count / member_count <= MAX_STALL_S
 
 
 def test_push_reaches_a_site_with_a_round_trip_of_two_seconds():

@@ -54,6 +54,12 @@ class Connection {
   virtual std::optional<MemberIndex> get_peer_member() const { return std::nullopt; }
   /// For an accepted connection of a follower: the key whose possession it has proved.
   virtual std::optional<PublicKey> get_follower_key() const { return std::nullopt; }
+  /// False only while the connection is open, and nothing has arrived since receive_record() last returned nullopt.
+  /// A poll skips an idle connection without touching its state.
+  bool may_have_input() const { return may_have_input_; }
+
+ protected:
+  bool may_have_input_ = true;
 };
 
 /// What a connection is for. The channel selects the cluster key and the DSCP value.

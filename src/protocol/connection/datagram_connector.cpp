@@ -29,6 +29,7 @@ struct DatagramConnector::Entry {
   bool was_writable = true;  ///< Before the current poll.
   TimePoint accept_time;
   Duration request_duration{};
+  bool* may_have_input = nullptr;  ///< That of its Handle.
   std::unique_ptr<PacketPath> path;
   std::optional<DatagramSession> session;
 
@@ -36,14 +37,24 @@ struct DatagramConnector::Entry {
   void wake() {
     if (phase == Phase::kOpen) deadline = kInfinitePast;
   }
+  void signal_input() const {
+    if (may_have_input) *may_have_input = true;
+  }
+  void close() {
+    phase = Phase::kClosed;
+    signal_input();
+  }
 };
 
 class DatagramConnector::Handle final : public Connection {
  public:
-  explicit Handle(Entry& entry) : entry_(entry), session_(entry.session.value()) {}
+  explicit Handle(Entry& entry) : entry_(entry), session_(entry.session.value()) {
+    entry.may_have_input = &may_have_input_;
+  }
   Handle(const Handle&) = delete;
   ~Handle() override {
     entry_.is_released = true;
+    entry_.may_have_input = nullptr;
     entry_.deadline = kInfinitePast;
   }
 
@@ -60,6 +71,7 @@ class DatagramConnector::Handle final : public Connection {
   std::optional<Record> receive_record() override {
     std::optional<Record> record = session_.receive_record();
     if (record) entry_.wake();
+    may_have_input_ = record || entry_.phase != Phase::kOpen;
     return record;
   }
   uint64_t get_received_size() const override { return session_.get_received_size(); }
@@ -157,7 +169,7 @@ bool DatagramConnector::handle_message(const Message& message, const Address& so
   } else if (signal->kind == Kind::kReset && entry->phase == Phase::kHalfOpen) {
     remove_entry(*entry);
   } else if (signal->kind == Kind::kReset) {
-    entry->phase = Phase::kClosed;
+    entry->close();
   }
   return true;
 }
@@ -228,6 +240,7 @@ void DatagramConnector::handle_packets(const ConnectionPackets& packets, TimePoi
   }
   if (!entry || entry->phase != Phase::kOpen) return;
   entry->session->handle_packets(packets, arrival_time, now);
+  if (packets.stream_size > 0) entry->signal_input();
   entry->wake();
 }
 
@@ -269,7 +282,7 @@ void DatagramConnector::poll_entry(Entry& entry, TimePoint now) {
     entry.request_duration += interval;
     entry.deadline = now + interval;
   } else {
-    entry.phase = Phase::kClosed;
+    entry.close();
   }
   if (entry.phase == Phase::kClosed) entry.deadline = kInfiniteFuture;
   has_events_ |= entry.phase != previous_phase;
@@ -281,7 +294,7 @@ void DatagramConnector::poll_session(Entry& entry, TimePoint now) {
   const uint32_t probe_count = session.get_probe_count();
   session.poll(now);
   if (session.has_failed() || session.get_silence_duration() > kSilenceTimeout) {
-    entry.phase = Phase::kClosed;
+    entry.close();
     return send_signal(entry, Kind::kReset);
   }
   if (session.get_probe_count() > probe_count && session.get_silence_duration() > kMinSignalInterval) {

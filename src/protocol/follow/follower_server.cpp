@@ -152,7 +152,7 @@ Record FollowerServer::answer_query(Session& session, PollTimer& timer) {
   status.is_busy = member_backlog_.get_duration(timer.now) >= kBusyDelay;
   status.state = record->get_vote().state;
   status.state_offset = request.state == status.state ? std::min(request.state_offset, status.state.size) : 0;
-  const Bytes* const encoding = record->find_object(status.state.digest);
+  const Bytes* const encoding = record->find_object(ObjectId::from_reference(status.state));
   const ByteView rest = encoding ? ByteView(*encoding).subspan(status.state_offset) : ByteView();
   return {encode_tagged(status), copy_to_payload(rest.first(std::min<size_t>(rest.size(), kMaxRecordPayloadSize)))};
 }

@@ -72,9 +72,10 @@ void compact_claims(std::vector<Claim>& claims, uint64_t offset_tolerance) {
 void defer_registrations(Summary& summary) {
   Claim claim;
   // A head passes an admission on only while its child still reports that registration, so the selection is stable.
-  if (summary.registrations.size() > kMaxRegistrationCount) std::ranges::sort(summary.registrations);
+  if (summary.registrations.size() > kMaxRegistrationCount)
+    std::ranges::sort(summary.registrations, {}, &Registration::get_key);
   for (; summary.registrations.size() > kMaxRegistrationCount; summary.registrations.pop_back()) {
-    claim.members.insert_value(summary.registrations.back().member);
+    claim.members.insert_all(summary.registrations.back().get_members());
   }
   if (!claim.members.empty()) summary.claims.push_back(std::move(claim));
 }

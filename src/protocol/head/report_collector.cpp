@@ -35,6 +35,7 @@ void ReportCollector::collect_summaries(Summary& summary, TimePoint now) {
     if (now - part.arrival_time > kSummaryLifetime) part.summary = {};
     merge_summary(summary, part.summary);
   }
+  if (context_.self != kSenderIndex) bundler_.bundle_registrations(summary.registrations, now);
 }
 
 void ReportCollector::forward_rejections(const RangeSet& rejected_members) const {
@@ -78,13 +79,18 @@ void ReportCollector::send_admission(Token parent_token, Admission admission) co
   context_.send(binding->get_member(), std::move(admission));
 }
 
-void ReportCollector::forward_admissions(std::vector<Registration> admitted) {
-  std::sort(admitted.begin(), admitted.end());
+void ReportCollector::forward_admissions(const std::vector<Registration>& admitted) {
+  if (admitted.empty()) return;
+  std::vector<Registration::Key> keys;
+  std::ranges::transform(admitted, std::back_inserter(keys), &Registration::get_key);
+  std::ranges::sort(keys);
+  bundler_.expand_admissions(keys);
   for (Part& part : parts_) {
     std::vector<Registration>& reported = part.summary.registrations;
     const auto first_admitted = std::partition(reported.begin(), reported.end(), [&](const Registration& registration) {
-      return !std::binary_search(admitted.begin(), admitted.end(), registration);
+      return !std::ranges::binary_search(keys, registration.get_key());
     });
+    for (Registration& registration : std::span(first_admitted, reported.end())) registration.bundled_members.clear();
     if (first_admitted != reported.end())
       send_admission(part.parent_token, {.registrations = {first_admitted, reported.end()}});
     reported.erase(first_admitted, reported.end());

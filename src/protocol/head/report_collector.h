@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/head/registration_bundler.h"
 #include "protocol/head/report_head.h"
 
 namespace treecast {
@@ -12,10 +13,10 @@ class ReportCollector {
 
   /// Returns false for a report that is stale or belongs to no binding.
   bool handle_report(const Report& report, TimePoint now);
-  /// Merges the children's unexpired summaries into `summary`.
+  /// Merges the children's unexpired summaries into `summary`, which has no registrations.
   void collect_summaries(Summary& summary, TimePoint now);
   /// Sends each admitted registration to the children that reported it.
-  void forward_admissions(std::vector<Registration> admitted);
+  void forward_admissions(const std::vector<Registration>& admitted);
   /// The same for the receipts of `members`.
   void acknowledge_receipts(const RangeSet& members);
   /// Tells each child which of `rejected_members` it has named under a MAC. See Admission.
@@ -35,6 +36,7 @@ class ReportCollector {
 
   const TransferContext& context_;
   const ReportHead& head_;
+  RegistrationBundler bundler_{std::ref(context_.environment.generate_random)};
   std::vector<Part> parts_;  ///< An expired part is emptied, and kept as long as its binding to reject replays.
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/objects/object_fetcher.h"
 
+#include <functional>
 #include <utility>
 
 #include "protocol/backoff.h"
@@ -44,7 +45,8 @@ ObjectFetcher::ObjectFetcher(Environment& environment, Inputs inputs, TimePoint 
       retransmission_timeout_(kMinRetransmissionTimeout),
       progress_time_(now),
       pacing_time_(now) {
-  if (environment.identity && inputs_.origin == kSenderIndex && inputs_.object.kind != ObjectKind::kDigested)
+  if (environment.identity && inputs_.origin == kSenderIndex && inputs_.object.kind != ObjectKind::kDigested &&
+      inputs_.object.kind != ObjectKind::kPackedRoster)
     query_.sender_key_id = compute_sender_key_id(environment.identity->get_public_key());
   environment_.object_router.fetchers_[query_.transfer_tag] = this;
 }
@@ -52,6 +54,12 @@ ObjectFetcher::ObjectFetcher(Environment& environment, Inputs inputs, TimePoint 
 ObjectFetcher::~ObjectFetcher() { environment_.object_router.fetchers_.erase(query_.transfer_tag); }
 
 void ObjectFetcher::handle_cookie(const ObjectCookie& reply) {
+  if (reply.object_size > 0 && inputs_.object.kind == ObjectKind::kPackedRoster) {
+    inputs_.range.end = std::min(inputs_.range.end, reply.object_size);
+    for (RangeSet& ranges : outstanding_) ranges.erase({inputs_.range.end, kMaxOffset});
+    std::erase_if(outstanding_, std::mem_fn(&RangeSet::empty));
+    return;
+  }
   if (reply.cookie == cookie_) return;
   std::optional<StreamCipherKey> key;
   if (!reply.key_box.empty()) {

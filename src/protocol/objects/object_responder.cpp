@@ -3,6 +3,7 @@
 #include "crypto/key_derivation.h"
 #include "crypto/sha256.h"
 #include "protocol/empty_log.h"
+#include "protocol/objects/packed_roster.h"
 #include "protocol/objects/query_proof.h"
 
 namespace treecast {
@@ -89,6 +90,11 @@ std::optional<ObjectResponder> ObjectResponder::accept_sender_query(Environment&
 }
 
 void ObjectResponder::send_bytes(ByteView bytes, Offset offset) {
+  if (query_.object.kind == ObjectKind::kPackedRoster && query_.ranges.get_upper_bound() > bytes.size()) {
+    transport_.send_message(
+        destination_,
+        {ObjectCookie{.transfer_tag = query_.transfer_tag, .object_size = bytes.size()}, destination_.channel.id});
+  }
   BytesReader reader(bytes, offset);
   for (const Range range : query_.ranges.get_ranges())
     send_range(reader, reader.get_available().find_first_overlap(range));
@@ -129,8 +135,9 @@ void answer_object_query(const TransferContext& context, LogReader& log, const R
                                   context.get_address(message.origin) == source_address;
   if (!context.is_stream() || object != ObjectId::from_stream(announcement.transfer.id)) {
     auto responder = ObjectResponder::accept_query(context.environment, message, source_address, is_source_expected);
-    if (responder && object == ObjectId::from_reference(announcement.roster))
-      responder->send_bytes(context.topology->encoded_roster);
+    if (responder && announcement.roster.size > 0 && object.digest == announcement.roster.digest &&
+        context.roster_tag == 0)
+      responder->send_bytes(get_roster_object(object, context.topology->encoded_roster));
     return;
   }
   const bool is_member = message.origin < context.get_member_count();

@@ -71,7 +71,7 @@ void Peer::handle_holdings(const Holdings& holdings, TimePoint now) {
 }
 
 std::optional<Peer::Delivery> Peer::receive_delivery(TimePoint now) {
-  if (!connection_) return std::nullopt;
+  if (!connection_ || !connection_->may_have_input()) return std::nullopt;
   if (const uint64_t size = connection_->get_received_size(); std::exchange(received_size_, size) != size) {
     data_time_ = now;
     unanswered_time_ = kInfiniteFuture;

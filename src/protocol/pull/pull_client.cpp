@@ -16,13 +16,15 @@ constexpr uint64_t kReadAheadSize = 4 * kMiB;
 }  // namespace
 
 bool PullClient::poll(const ServedLog& log, PollTimer& timer) {
-  while (const std::optional<Record> record = connection_->receive_record()) {
-    if (handle_request(*record, log, timer.now)) continue;
-    ++context_.environment.counters.invalid_messages;
-    return false;
+  if (connection_->may_have_input()) {
+    while (const std::optional<Record> record = connection_->receive_record()) {
+      if (handle_request(*record, log, timer.now)) continue;
+      ++context_.environment.counters.invalid_messages;
+      return false;
+    }
+    if (connection_->get_state() == ConnectionState::kClosed) return false;
   }
-  if (connection_->get_state() == ConnectionState::kClosed || timer.is_due(activity_time_ + kClientTimeout, 1s))
-    return false;
+  if (timer.is_due(activity_time_ + kClientTimeout, 1s)) return false;
   answer_skipped_ranges();
   queue_available_ranges(log);
   is_reading_ = false;
@@ -161,7 +163,8 @@ bool PullClient::send_next_range(const ServedLog& log, uint64_t max_size) {
 
 void PullClient::update_record_size(TimePoint now) {
   blocked_duration_ += std::max<Duration>(now - block_time_, 0s);
-  block_time_ = connection_->is_writable() ? kInfiniteFuture : now;
+  has_undelivered_bytes_ = has_undelivered_bytes_ && connection_->get_undelivered_size() > 0;
+  block_time_ = has_undelivered_bytes_ && !connection_->is_writable() ? now : kInfiniteFuture;
   if (sent_size_ == sampled_size_ || now - sample_time_ < 4 * kRecordDuration) return;
   path_rate_ = Rate::from_bytes(sent_size_ - std::exchange(sampled_size_, sent_size_),
                                 std::exchange(blocked_duration_, 0s) + 1us);
@@ -169,6 +172,7 @@ void PullClient::update_record_size(TimePoint now) {
 }
 
 void PullClient::send_reply(const PullReply& reply, Payload payload) {
+  has_undelivered_bytes_ = true;
   connection_->send_record({encode_tagged(reply), std::move(payload)});
 }
 

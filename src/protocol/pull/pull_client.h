@@ -63,26 +63,29 @@ class PullClient {
   bool is_reading_ = false;  ///< The first of ready_ awaits the disk.
   Offset requested_end_ = 0;
   Offset served_end_ = 0;
-  std::array<Offset, kMaxStripeCount> request_ends_{};  ///< Of the latest request in each stripe.
   uint32_t group_stripes_ = 0;
   Offset known_reuse_end_ = 0;    ///< PullRequest::reuse_end.
   Offset checked_reuse_end_ = 0;  ///< pending_ has no skipped bytes from known_reuse_end_ up to this offset.
   Offset sent_reuse_end_ = 0;
-  std::array<TimePoint, kMaxStripeCount> request_times_ = [] {
-    std::array<TimePoint, kMaxStripeCount> times;
-    times.fill(kInfinitePast);
-    return times;
-  }();
   TimePoint activity_time_;
 
   Rate path_rate_ = kUnlimitedRate;
   TimePoint sample_time_;
   TimePoint block_time_ = kInfiniteFuture;  ///< Since when the connection has not been writable.
   Duration blocked_duration_{};             ///< Since sample_time_.
+  bool has_undelivered_bytes_ = false;      ///< While it is false, a poll does not touch the connection.
   uint64_t sent_size_ = 0;
   uint64_t sampled_size_ = 0;    ///< sent_size_ at sample_time_.
   uint64_t delivered_size_ = 0;  ///< The part of sent_size_ that had arrived at the latest take_sample().
   bool has_drained_ = false;     ///< Since then, the connection was idle when it was given a record.
+
+  // These come last, because most polls read neither.
+  std::array<Offset, kMaxStripeCount> request_ends_{};  ///< Of the latest request in each stripe.
+  std::array<TimePoint, kMaxStripeCount> request_times_ = [] {
+    std::array<TimePoint, kMaxStripeCount> times;
+    times.fill(kInfinitePast);
+    return times;
+  }();
 };
 
 }  // namespace treecast

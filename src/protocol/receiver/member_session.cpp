@@ -19,7 +19,9 @@ void remove_member(Summary& summary, MemberIndex member) {
   for (Claim& claim : summary.claims) claim.members.erase(Range::from_value(member));
   std::erase_if(summary.claims, [](const Claim& claim) { return claim.members.empty(); });
   const auto is_about_member = [&](const auto& entry) { return entry.member == member; };
-  std::erase_if(summary.registrations, is_about_member);
+  // The other members of a bundle have no other registration.
+  std::erase_if(summary.registrations,
+                [&](const Registration& entry) { return entry.member == member && entry.bundled_members.empty(); });
   std::erase_if(summary.faults, is_about_member);
   std::erase_if(summary.receipts, is_about_member);
 }

@@ -58,8 +58,7 @@ void ReceiverNode::handle_message(const Message& message, const Address& source_
   }
   if (const auto* query = std::get_if<ObjectQuery>(&message.body); query && message.transfer_id == 0) {
     for (TransferSlot& slot : slots_) {
-      if (supply_object(context_.environment, slot.get_follower().find_object(query->object.digest), message,
-                        source_address))
+      if (supply_object(context_.environment, slot.get_follower().find_object(query->object), message, source_address))
         break;
     }
     return;

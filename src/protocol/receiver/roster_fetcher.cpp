@@ -1,5 +1,7 @@
 #include "protocol/receiver/roster_fetcher.h"
 
+#include "protocol/objects/packed_roster.h"
+
 namespace treecast {
 namespace {
 
@@ -26,12 +28,11 @@ void RosterFetcher::poll(PollTimer& timer) {
   while (!get_topology() && !load_->is_pending && !suppliers_.empty()) {
     if (!fetcher_) {
       const auto [address, self] = suppliers_.front();
-      ObjectFetcher::Inputs inputs{ObjectId::from_reference(announcement.roster),
-                                   Range{0, announcement.roster.size},
-                                   address,
-                                   announcement.get_channel(),
-                                   self,
-                                   announcement.max_packet_size};
+      ObjectFetcher::Inputs inputs{.supplier = address,
+                                   .channel = announcement.get_channel(),
+                                   .origin = self,
+                                   .max_packet_size = announcement.max_packet_size};
+      select_roster(inputs, announcement.roster);
       inputs.timeout = std::max(inputs.timeout, failover_timeout_);
       fetcher_.emplace(environment_, std::move(inputs), timer.now);
     }
@@ -40,7 +41,8 @@ void RosterFetcher::poll(PollTimer& timer) {
       return;
     // The first byte takes two round trips, which may be seconds.
     failover_timeout_ = std::min<Duration>(2 * failover_timeout_, kMaxTimeout);
-    if (fetcher_->is_complete()) load_ = store_.load_topology(announcement_, fetcher_->take_bytes());
+    if (fetcher_->is_complete())
+      load_ = store_.load_topology(announcement_, unpack_roster(fetcher_->take_bytes(), announcement.roster));
     fetcher_.reset();
     suppliers_.erase(suppliers_.begin());
   }

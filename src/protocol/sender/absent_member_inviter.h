@@ -1,6 +1,7 @@
 #pragma once
 
-#include "protocol/head/announcer.h"
+#include "protocol/objects/packed_roster.h"
+#include "protocol/rate/pacer.h"
 #include "protocol/sender/sender_status.h"
 #include "protocol/timing.h"
 #include "protocol/transfer_context.h"
@@ -25,7 +26,9 @@ class AbsentMemberInviter {
       const MemberIndex member = next_member_++;
       if (members_[member].is_ejected() || !is_unreported(member, now)) continue;
       context_.send_offer(member, /*is_unreported=*/true);
-      offer_time_ = now + compute_roster_transmission_time(context_.get_announcement());
+      // The member fetches the roster from the sender.
+      const Bytes& roster = pack_roster(context_.get_announcement().roster.digest, context_.topology->encoded_roster);
+      offer_time_ = now + kInitialRate.get_transmission_time(roster.size());
       return;
     }
     next_member_ = 0;

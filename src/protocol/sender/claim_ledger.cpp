@@ -45,24 +45,41 @@ void ClaimLedger::update_records(TimePoint now) {
 }
 
 void ClaimLedger::apply_registration(const Registration& registration, TimePoint now) {
-  MemberRecord& record = members_[registration.member];
-  std::optional<Incarnation>& incarnation = incarnations_[registration.member];
-  joined_members_.insert_value(registration.member);
-  record.last_seen_time = now;
-  record.first_offset = std::max(record.first_offset, registration.first_offset);
-  if (incarnation && incarnation->identifier == registration.incarnation) return;
-  for (PendingClaim& claim : pending_claims_) claim.members.erase(Range::from_value(registration.member));
-  if (!incarnation) {
-    // Members claim only after an admission in this generation, so no earlier claim can exist.
-    incarnation = Incarnation{registration.incarnation, 0};
-    if (!record.was_seen_before_reload) events_.push_back({MemberEvent::Kind::kJoined, registration.member});
-  } else {
-    incarnation = Incarnation{registration.incarnation, ++epoch_};
-    record.confirmed_end = 0;
-    ++record.restart_count;
-    record.published_time.reset();
-    events_.push_back({MemberEvent::Kind::kRestarted, registration.member});
+  RangeSet members = registration.get_members();
+  members.erase({members_.size(), std::numeric_limits<uint64_t>::max()});
+  joined_members_.insert_all(members);
+  const bool is_bundled = !registration.bundled_members.empty();
+  // A member that has changed its parent may have been admitted in another way since the bundle first arrived.
+  const bool is_repeated = is_bundled && !bundle_incarnations_.insert(registration.incarnation).second;
+  for (const Range range : members.get_ranges()) {
+    for (auto member = static_cast<MemberIndex>(range.begin); member < range.end; ++member) {
+      MemberRecord& record = members_[member];
+      record.last_seen_time = now;
+      if (!is_bundled) record.first_offset = std::max(record.first_offset, registration.first_offset);
+      if (!is_repeated) record_incarnation(member, {.identifier = registration.incarnation, .is_bundled = is_bundled});
+    }
   }
+}
+
+void ClaimLedger::record_incarnation(MemberIndex member, Incarnation incarnation) {
+  MemberRecord& record = members_[member];
+  const std::optional<Incarnation> previous = incarnations_[member];
+  if (previous && previous->identifier == incarnation.identifier) return;
+  for (PendingClaim& claim : pending_claims_) claim.members.erase(Range::from_value(member));
+  // Members claim only after an admission in this generation, so no claim can precede the first incarnation.
+  incarnation.first_epoch = previous ? ++epoch_ : 0;
+  incarnations_[member] = incarnation;
+  if (!previous) {
+    if (!record.was_seen_before_reload) events_.push_back({MemberEvent::Kind::kJoined, member});
+    return;
+  }
+  // Two heads bundle a member that changes its parent while it joins. If it has restarted, it has lost nothing.
+  const bool has_state = record.confirmed_end > 0 || record.published_time || record.notice;
+  if ((previous->is_bundled || incarnation.is_bundled) && !has_state) return;
+  record.confirmed_end = 0;
+  ++record.restart_count;
+  record.published_time.reset();
+  events_.push_back({MemberEvent::Kind::kRestarted, member});
 }
 
 void ClaimLedger::raise_first_offsets(const RangeSet& members, uint64_t first_offset) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/log_store.h"
 #include "protocol/sender/sender_status.h"
 
@@ -32,6 +34,7 @@ class ClaimLedger {
   struct Incarnation {
     uint64_t identifier = 0;
     uint64_t first_epoch = 0;
+    bool is_bundled = false;
   };
 
   struct PendingClaim {
@@ -43,12 +46,14 @@ class ClaimLedger {
   };
 
   void apply_registration(const Registration& registration, TimePoint now);
+  void record_incarnation(MemberIndex member, Incarnation incarnation);
   void raise_first_offsets(const RangeSet& members, uint64_t first_offset);
   void apply_claim(const PendingClaim& claim);
 
   std::vector<MemberRecord>& members_;
   std::vector<MemberEvent>& events_;
   std::vector<std::optional<Incarnation>> incarnations_;
+  std::set<uint64_t> bundle_incarnations_;  ///< All so far.
   uint64_t epoch_ = 0;
   RangeSet joined_members_;
   std::vector<PendingClaim> pending_claims_;

@@ -72,10 +72,11 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
   const std::map<MemberIndex, std::string>& address_errors = context_.topology->roster.address_errors;
   const bool ejects_unresolved = address_errors.size() <= policy_.max_ejected_count;
   Decisions decisions;
+  std::vector<std::pair<MemberIndex, Rate>> suspects;
+  for (const auto& [member, fault] : faults_) faulted_members_.insert_value(member);
   for (MemberIndex member = 0; member < members_.size(); ++member) {
     Duration& silence = timers_[member].silence;
     silence = members_[member].last_seen_time >= previous_time ? 0s : silence + elapsed;
-    if (faults_.contains(member)) faulted_members_.insert_value(member);
     const bool may_become_holder =
         silence >= kFaultLifetime || (!members_[member].published_time && !faulted_members_.contains_value(member));
     if (!context_.is_stream() && !members_[member].is_ejected() && may_become_holder && silence < policy_.eject_after) {
@@ -86,8 +87,9 @@ EjectionPolicy::Decisions EjectionPolicy::evaluate(SourceStatus source, TimePoin
       decisions.ejections.push_back(describe_absence(member));
     }
     if (silence >= kMinOutageTime) timers_[member].outage_time = now;
-    evaluate_outages(member, elapsed, decisions);
+    if (const std::optional<Rate> rate = sample_outages(member, elapsed)) suspects.emplace_back(member, *rate);
   }
+  if (!suspects.empty()) evaluate_outages(suspects, decisions);
   evaluate_faults(decisions, now);
   if (decisions.ejections.empty()) evaluate_absent_members(decisions);
   if (context_.is_stream()) {
@@ -119,48 +121,61 @@ void EjectionPolicy::evaluate_faults(Decisions& decisions, TimePoint now) {
   }
 }
 
-void EjectionPolicy::evaluate_outages(MemberIndex member, Duration elapsed, Decisions& decisions) {
+std::optional<Rate> EjectionPolicy::sample_outages(MemberIndex member, Duration elapsed) {
   const Announcement& announcement = context_.get_announcement();
   const MemberRecord& record = members_[member];
   OutageMonitor& outages = timers_[member].outages;
   if (announcement.min_rate.is_zero() || !record.last_seen_time || !is_awaited(member)) {
     outages = {};
-    return;
+    return std::nullopt;
   }
-  const std::optional<Rate> rate =
-      outages.add_sample({elapsed, timers_[member].silence, record.confirmed_end, record.restart_count},
-                         announcement.min_rate, announcement.get_rate_window());
-  if (!rate || !has_own_outages(member)) return;
-  decisions.ejections.push_back({member, EjectionReason::kBelowRateFloor,
-                                 fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (repeated outages)",
-                                             rate->to_mbit(), announcement.min_rate.to_mbit())});
+  return outages.add_sample({elapsed, timers_[member].silence, record.confirmed_end, record.restart_count},
+                            announcement.min_rate, announcement.get_rate_window());
+}
+
+// All members behind one link become suspects together, so they share one pass over the roster.
+void EjectionPolicy::evaluate_outages(std::span<const std::pair<MemberIndex, Rate>> suspects,
+                                      Decisions& decisions) const {
+  const Roster& roster = context_.topology->roster;
+  const Announcement& announcement = context_.get_announcement();
+  const Duration window = announcement.get_rate_window();
+  std::vector<ScopeProgress> racks(roster.rack_names.size());
+  std::vector<ScopeProgress> sites(roster.site_names.size());
+  ScopeProgress fleet;
+  for (MemberIndex member = 0; member < members_.size(); ++member) {
+    const MemberRecord& record = members_[member];
+    const MemberTimers& timers = timers_[member];
+    const bool has_outage = timers.outages.has_recent_outage();
+    // A published or ejected member has no OutageMonitor, but its reports still show the outages of a shared link.
+    const bool was_silent = !is_awaited(member) && timers.outage_time > evaluation_time_ - window;
+    for (ScopeProgress* scope : {&racks[roster.members[member].rack], &sites[roster.members[member].site], &fleet}) {
+      scope->member_count += is_awaited(member) || (!record.is_ejected() && timers.silence < window) ? 1 : 0;
+      scope->outage_count += has_outage ? 1 : 0;
+      if (!has_outage && !was_silent)
+        scope->leading_end = std::max(scope->leading_end, record.published_time ? kMaxOffset : record.confirmed_end);
+    }
+  }
+  for (const auto& [member, rate] : suspects) {
+    const Member& entry = roster.members[member];
+    if (!has_own_outages(member, racks[entry.rack], sites[entry.site], fleet)) continue;
+    decisions.ejections.push_back({member, EjectionReason::kBelowRateFloor,
+                                   fmt::format("{:.1f} Mbit/s is below --min-rate {:.1f} Mbit/s (repeated outages)",
+                                               rate.to_mbit(), announcement.min_rate.to_mbit())});
+  }
 }
 
 // Another member that is ahead rules out a lack of data. It also rules out a shared link if it is behind all of them.
-bool EjectionPolicy::has_own_outages(MemberIndex member) const {
-  const std::vector<Member>& roster = context_.topology->roster.members;
+bool EjectionPolicy::has_own_outages(MemberIndex member, const ScopeProgress& rack, const ScopeProgress& site,
+                                     const ScopeProgress& fleet) const {
   const OutageMonitor& outages = timers_[member].outages;
   const Offset lead_end =
       outages.get_confirmed_end() + context_.get_announcement().min_rate.get_byte_count(kMinOutageLag);
-  const Duration window = context_.get_announcement().get_rate_window();
-  // The members of the same rack, of the same site, and of other sites.
-  std::array<bool, 3> has_member{};
-  std::array<bool, 3> has_leader{};
-  bool has_other_outage = false;
-  for (MemberIndex other = 0; other < members_.size(); ++other) {
-    if (other == member) continue;
-    const size_t scope = roster[other].site != roster[member].site ? 2 : roster[other].rack != roster[member].rack;
-    const bool has_outage = timers_[other].outages.has_recent_outage();
-    // A published or ejected member has no OutageMonitor, but its reports still show the outages of a shared link.
-    const bool was_silent = !is_awaited(other) && timers_[other].outage_time > evaluation_time_ - window;
-    has_member.at(scope) |= is_awaited(other) || (!members_[other].is_ejected() && timers_[other].silence < window);
-    has_leader.at(scope) |=
-        !has_outage && !was_silent && (members_[other].published_time || members_[other].confirmed_end > lead_end);
-    has_other_outage |= has_outage;
+  if (outages.is_crashing()) return fleet.leading_end > lead_end;
+  // Each count includes `member`.
+  for (const ScopeProgress* scope : {&rack, &site}) {
+    if (scope->leading_end > lead_end || scope->member_count > 1) return scope->leading_end > lead_end;
   }
-  if (outages.is_crashing()) return has_leader[0] || has_leader[1] || has_leader[2];
-  if (has_leader[0] || has_member[0]) return has_leader[0];
-  return has_leader[1] || (!has_member[1] && has_leader[2] && !has_other_outage);
+  return fleet.leading_end > lead_end && fleet.outage_count == 1;
 }
 
 void EjectionPolicy::evaluate_absent_members(Decisions& decisions) const {

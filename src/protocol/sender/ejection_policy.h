@@ -45,11 +45,20 @@ class EjectionPolicy {
     Fault fault;
     TimePoint time;
   };
+  /// Of a rack, a site or the fleet.
+  struct ScopeProgress {
+    uint32_t member_count = 0;  ///< Those that are awaited, or have reported recently.
+    uint32_t outage_count = 0;  ///< The members with a recent outage.
+    Offset leading_end = 0;     ///< The highest confirmed offset among the others.
+  };
 
   void evaluate_faults(Decisions& decisions, TimePoint now);
-  void evaluate_outages(MemberIndex member, Duration elapsed, Decisions& decisions);
+  /// Returns the member's rate if its outages keep it below the floor.
+  std::optional<Rate> sample_outages(MemberIndex member, Duration elapsed);
+  void evaluate_outages(std::span<const std::pair<MemberIndex, Rate>> suspects, Decisions& decisions) const;
   /// True if neither a shared link nor a lack of data explains the member's low rate across its outages.
-  bool has_own_outages(MemberIndex member) const;
+  bool has_own_outages(MemberIndex member, const ScopeProgress& rack, const ScopeProgress& site,
+                       const ScopeProgress& fleet) const;
   void evaluate_absent_members(Decisions& decisions) const;
   /// The offset that all remaining members but a slow minority have confirmed. It leaves out the members below
   /// `release_offset`, if --max-ejected permits their ejection.

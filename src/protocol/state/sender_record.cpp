@@ -1,5 +1,7 @@
 #include "protocol/state/sender_record.h"
 
+#include "protocol/objects/packed_roster.h"
+
 #include "protocol/state/fleet_version.h"
 
 namespace treecast {
@@ -59,11 +61,16 @@ void SenderRecord::handle_message(const Message& message, const Address& source_
   }
   const auto* query = std::get_if<ObjectQuery>(&message.body);
   if (query == nullptr) return;
-  const Bytes* object = copy_.find_encoding(query->object.digest);
+  const ObjectId& object = query->object;
+  const Bytes* encoded_roster = nullptr;
+  RosterBase base;
   for (const auto& [reference, bytes] : encoded_rosters_) {
-    if (reference.digest == query->object.digest) object = &bytes;
+    if (reference.digest == object.digest) encoded_roster = &bytes;
+    if (reference.get_tag() == object.base_tag) base = {object.base_tag, bytes};
   }
-  supply_object(environment_, object, message, source_address);
+  supply_object(environment_,
+                encoded_roster ? &get_roster_object(object, *encoded_roster, base) : copy_.find_encoding(object.digest),
+                message, source_address);
 }
 
 void SenderRecord::poll(PollTimer& timer) {

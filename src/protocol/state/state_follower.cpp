@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/objects/packed_roster.h"
 #include "protocol/state/fleet_version.h"
 #include "protocol/state/late_proposals.h"
 
@@ -174,19 +175,34 @@ std::optional<ReadRoster> StateFollower::find_refresh_roster() const {
   return ReadRoster{rosters.back(), find_topology(rosters.back()), *self};
 }
 
-const Bytes* StateFollower::find_object(const Digest& digest) const {
+const Bytes* StateFollower::find_object(const ObjectId& object) const {
+  const Bytes* encoded_roster = nullptr;
+  RosterBase base;
   for (const auto& [reference, roster] : rosters_) {
-    if (reference.digest == digest && roster.load->topology) return &roster.load->topology->encoded_roster;
+    if (!roster.load->topology) continue;
+    if (reference.digest == object.digest) encoded_roster = &roster.load->topology->encoded_roster;
+    if (reference.get_tag() == object.base_tag) base = {object.base_tag, roster.load->topology->encoded_roster};
   }
-  const Bytes* record = copy_.find_encoding(digest);
-  return record ? record : unverified_.find_encoding(digest);
+  if (encoded_roster) return &get_roster_object(object, *encoded_roster, base);
+  const Bytes* record = copy_.find_encoding(object.digest);
+  return record ? record : unverified_.find_encoding(object.digest);
+}
+
+void StateFollower::fetch_roster(const ObjectReference& reference, TimePoint now) {
+  const auto get_rank = [&](const auto& entry) {
+    const auto [min_size, max_size] = std::minmax(entry.first.size, reference.size);
+    return std::pair(entry.second.load->topology == nullptr, max_size - min_size);
+  };
+  const auto& [base_reference, base] = *std::ranges::min_element(rosters_, {}, get_rank);
+  fetcher_.start_roster_fetch(reference, base.load->topology, base.load->topology ? base_reference.get_tag() : 0,
+                              *roster_supplier_, copy_.dscp, now);
 }
 
 bool StateFollower::poll(Duration offer_interval, PollTimer& timer) {
   if (is_loading_) finish_loading();
   if (roster_supplier_ && !is_loading_) {
     for (const auto& [reference, roster] : rosters_) {
-      if (!roster.load->topology) fetcher_.start_fetch(reference, *roster_supplier_, copy_.dscp, timer.now);
+      if (!roster.load->topology) fetch_roster(reference, timer.now);
     }
     roster_supplier_.reset();
   }

@@ -48,7 +48,7 @@ class StateFollower {
   /// See MajorityReader::handle_message().
   void handle_read_message(const Message& message, const Address& source_address, TimePoint now);
   /// Returns the encoded record or roster with this digest, or nullptr.
-  const Bytes* find_object(const Digest& digest) const;
+  const Bytes* find_object(const ObjectId& object) const;
   void send_offer(const Address& address) const { copy_.send_offer(address); }
   /// Returns true if the results of the functions below may have changed.
   bool poll(Duration offer_interval, PollTimer& timer);
@@ -116,6 +116,8 @@ class StateFollower {
   bool is_merged(const ObjectReference& reference) const;
   void record_change(const ObjectReference& previous);
   void record_merged(const ObjectReference& reference);
+  /// Asks for the difference from the known roster that is closest in size.
+  void fetch_roster(const ObjectReference& reference, TimePoint now);
   void accept_object(const FetchedObject& object);
   void finish_loading();
   void update_notice();

@@ -33,6 +33,31 @@ TEST_F(ClaimLedgerTest, ClaimCountsOnlyForRegisteredMembersThatItNames) {
   EXPECT_EQ(ledger.get_joined_count(), 3U);
 }
 
+TEST_F(ClaimLedgerTest, BundleRegistersItsMembersOnce) {
+  const Registration bundle{0, 7, 0, {{0, 2}, {50, 60}}};
+  apply_registration(bundle);
+  EXPECT_EQ(ledger.get_joined_count(), 2U);
+  // Member 1 has changed its parent before the admission, and the first parent still repeats the bundle.
+  apply_registration({1, 8});
+  apply_claim({{{0, 3}}, 500, ledger.get_epoch()});
+  apply_registration(bundle);
+  EXPECT_EQ(members[0].confirmed_end, 500U);
+  EXPECT_EQ(members[1].confirmed_end, 500U);
+  EXPECT_EQ(members[2].confirmed_end, 0U);
+  EXPECT_THAT(events, testing::Each(testing::Field(&MemberEvent::kind, MemberEvent::Kind::kJoined)));
+}
+
+TEST_F(ClaimLedgerTest, LaterBundleVoidsTheClaimsOfItsMembers) {
+  apply_registration({0, 7, 0, {{0, 3}}});
+  apply_claim({{{0, 1}, {2, 3}}, 500});
+  apply_registration({0, 8, 0, {{0, 2}}});
+  apply_claim({{{0, 3}}, 600});
+  EXPECT_EQ(members[0].confirmed_end, 0U);
+  EXPECT_EQ(members[0].restart_count, 1U);
+  EXPECT_EQ(members[1].confirmed_end, 0U);
+  EXPECT_EQ(members[2].confirmed_end, 600U);
+}
+
 TEST_F(ClaimLedgerTest, WaitingClaimsKeepTheHighestOffsetAndEndWithTheIncarnation) {
   for (const MemberIndex member : {0, 1, 2}) apply_registration({member, 7});
   for (const Claim& claim : {Claim{{{0, 3}}, 500, 9, kDigest}, Claim{{{0, 1}}, 400, 9}, Claim{{{1, 2}}, 600, 9}}) {

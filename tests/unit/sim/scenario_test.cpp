@@ -40,10 +40,37 @@ TEST(Scenario, ResultDependsOnlyOnSeedAndThreadCount) {
   }
 }
 
+TEST(Scenario, RegistrationsReachTheSenderInBundles) {
+  Scenario scenario;
+  scenario.transfer.cluster.receiver_count = 1500;
+  scenario.transfer.cluster.site_count = 3;
+  scenario.transfer.cluster.plan.stripe_count = 1;
+  scenario.transfer.cluster.plan.max_children = 8;
+  scenario.transfer.cluster.host_link.loss = 0.02;
+  scenario.transfer.content_size = 1000;
+  VirtualTransfer transfer(scenario.transfer);
+  std::set<Registration::Key> registrations;
+  transfer.cluster.get_options().node.send_filters.emplace_back([&](const Transmission& transmission) {
+    const auto* message = std::get_if<Message>(&transmission.content);
+    const auto* report = message ? std::get_if<Report>(&message->body) : nullptr;
+    if (report && transmission.destination == transfer.cluster.get_sender().get_index()) {
+      for (const Registration& registration : report->summary.registrations)
+        registrations.insert(registration.get_key());
+    }
+    return true;
+  });
+  const Json result = run_scenario(scenario, transfer);
+  EXPECT_EQ(result["is_delivered"], true) << result["failure"];
+  EXPECT_LT(registrations.size(), transfer.disks.size() / 2);
+  for (MemberIndex member = 0; member < transfer.disks.size(); ++member)
+    EXPECT_EQ(transfer.get_sender()->get_record(member).restart_count, 0U) << member;
+}
+
 TEST(Scenario, LargeRosterOnSlowLinksDoesNotOverloadTheSender) {
   Scenario scenario{.time_limit = 4s};
   scenario.transfer.cluster.receiver_count = 30'000;
-  scenario.transfer.cluster.host_link.rate = Rate::from_mbit(50);
+  // The packed roster takes about 0.1 s on such a link, so the fleet is still joining at the time limit.
+  scenario.transfer.cluster.host_link.rate = Rate::from_mbit(18);
   scenario.transfer.sender.announcement.max_packet_size = 9000;
   const Json result = run_scenario(scenario);
   EXPECT_LT(result["sender"]["packets_received_per_s"]["max_1s"], 200);

@@ -1,0 +1,5 @@
+# Large fleets
+
+## Admission
+
+Heads bundle registrations. See `RegistrationBundler`.
