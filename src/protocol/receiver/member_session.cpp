@@ -250,7 +250,14 @@ void MemberSession::poll_reports(PollTimer& timer) {
     if (!has_unordered_path_)
       has_unordered_path_ = !has_report_path(timer.now) && tick_monitor_.is_sender_running(timer.now);
     const bool hears_sender = *has_unordered_path_ && timer.now < context_.tick_time + kContactTimeout;
-    if (!report_uplink_ || !(has_report_path(timer.now) || hears_sender)) return close_report_uplink();
+    if (!report_uplink_) return;
+    // The first tick descends one level with each heartbeat, so a short push can end before it shows the path that has
+    // carried the admission.
+    const ParentBinding& binding = report_uplink_->get_binding();
+    const bool awaits_first_tick =
+        context_.sender.tick == 0 && claimant_.is_admitted() && binding.get_state() == ParentBinding::State::kBound &&
+        binding.get_silence(timer.now) < compute_silence_timeout(binding.get_round_trip_time());
+    if (!has_report_path(timer.now) && !hears_sender && !awaits_first_tick) return close_report_uplink();
   }
   if (!report_uplink_) report_uplink_.emplace(context_);
   const bool is_idle = update_idleness(timer.now);
