@@ -50,9 +50,8 @@ std::pair<std::optional<Record>, bool> RecordStream::take_record() {
 // The start of a record waits in the kernel until the rest has arrived, which takes long on a slow path.
 uint64_t RecordStream::get_received_size() {
   uint64_t size = read_size_;
-  if (const TimePoint now = TimePoint::clock::now();
-      receive_threshold_ > 1 && now - arrival_query_time_ >= kArrivalQueryInterval) {
-    arrival_query_time_ = now;
+  if (receive_threshold_ > 1 && TimePoint::clock::now() - arrival_query_time_ >= kArrivalQueryInterval) {
+    arrival_query_time_ = TimePoint::clock::now();
     size += socket_->get_unread_size();
   }
   arrived_size_ = std::max(arrived_size_, size);
