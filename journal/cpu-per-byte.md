@@ -85,3 +85,94 @@ Not built, with estimated gains:
 | A passive receiver sleeps 16 ms instead of 8 | 0.5 for a stream | 12 ms of latency, and slower repairs |
 | One system call writes all pieces of a stream's frame | 0.1. In a throwaway program, synced writes of 200 kB took 0.87, of 800 kB 0.58 to 0.75, and after `fallocate` 0.1 less | `File` has no gathering write |
 | The sender seals the group's packets straight from its cache | 0.1 | |
+
+## Longer turns, and the receivers' memory
+
+*Before* is the commit "Update the process tests' durations". The load average was 80 to 220, so rates on unshaped links mean little. `dense_host` ran with
+`--rate 450mbit --size 500MB`, and the versions ran at the same time and rotated between the CPUs.
+
+### Memory
+
+A receiver in `fast-multicast` took up to 1,260 MiB. My first guess was a leak of buffers. A log of the window's sizes showed two other causes:
+
+- The window covers 150 ms and six round trips. It used the current round trip, which an overloaded host inflates. It now uses the least one.
+- The cache of the group's data took half of that capacity: 101 of 130 resident MiB, at a capacity of 203. It now takes 56 MiB, or a quarter of a larger capacity.
+
+In three alternating runs, the peak fell from 393 to 635 MiB to 199 to 269, at **2.69 to 2.88 Gbit/s against 2.98 to 3.41**. With 1.5 GB on four CPUs, it fell from 212 to 345 MiB to 138 to 190,
+at 1.54 to 1.82 Gbit/s against 1.62 to 1.73. The two changes were not measured separately, and neither on an idle machine.
+
+An idle receiver took 26 to 27 MiB after a push, because `PayloadBuffers` kept up to four buffers of 1 MiB. It now takes 22 to 24 MiB, of which 19 are mapped files.
+
+### What each change gained
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| A dataset's turns are up to 16 ms or 3 MiB apart, instead of 4 or 8 ms, and the kernel's send queue holds a whole turn | Relay, two runs | 2.20, 2.42 | 2.02, 2.28 |
+| | Group | 1.84, 1.79 | 1.71, 1.76 |
+| | The relay loop's sleeps; context switches; system calls, for each MiB | 4.2; 5.9; 35.5 | 2.2; 3.5; 32.8 |
+| The protocol's timers wait for those turns. With the previous change: | Relay, two runs of 600 MB | 2.30, 2.37 | 2.06, 2.01 |
+| | Group | 1.85, 1.66 | 1.62, 1.54 |
+| The forest's daemon sleeps up to 4 ms, zeroes no batch, and writes the ring with non-temporal stores. These were not measured separately | The daemon | 1.76, 1.70 | 1.28, 1.30 |
+| The group's packets are opened into huge pages. Measured with all buffers huge | Group, 600 MB | 1.62, 1.54 | 1.52, 1.46 |
+| The threads of fast connections sleep up to 4 ms or 1.5 MiB | `fast-relay --size 2GB`: thousands of context switches | 38, 45, 40 | 37, 35, 36 |
+| | A head, in the same runs: no gain beyond the noise | 3.24, 3.04, 2.93 | 3.34, 2.90, 3.02 |
+| **All together** | Relay | 2.70, 2.64, 2.90 | 2.38, 2.33, 2.55 |
+| | Group: a receiver | 2.08, 2.23, 2.02 | 1.78, 1.99, 1.85 |
+| | Group: the daemon | 2.12, 1.98, 2.06 | 1.50, 1.52, 1.44 |
+| | Relay without a rate cap, so that the two CPUs are the limit | 2.45, 2.40, 2.42 | 2.27, 2.23, 2.28 |
+| | Group without a rate cap: a receiver | 1.65, 1.66, 1.79 | 1.52, 1.68, 1.49 |
+| | `8x1gbit-loss1 --receivers 4 --size 500MB` by relay: a head | 4.03 to 4.48 | 3.32 to 3.64 |
+| | Its sender | 3.70 to 3.74 | **3.92 to 4.74** |
+| | Its seconds | 4.51 to 4.59 | 4.53 to 4.59 |
+| | Its seconds by multicast | 4.69 to 4.70 | **4.75 to 4.97** |
+| | `fast-relay --size 3GB`: a head | 3.44 to 3.71 | 3.19 to 3.55 |
+| | The same in Gbit/s, where `mbuffer` reached 2.57 to 3.74 | 2.29 to 2.77 | 2.34 to 2.65 |
+
+A whole host thus takes 12% less by relay and 14% less by the group, and about 8% less once it is CPU-bound, because its turns are then long anyway.
+
+- Long turns are off for an open stream, while a replica reads or reuses local chunks, and within 100 ms of data that the node sends or acknowledges by datagram.
+  A full send queue selects the short turns, since a connection takes at most 2 MiB in one.
+- A sleeping daemon would look like a queue to the group's rate control. Each fragment therefore carries the sum of its sleeps, and a receiver gets the time at which the
+  batch would have been released without them. Delays of the real network still show.
+- A first fault of a huge page [can take 15 ms](window-page-faults.md), and each use saves about 0.15 ms. A flow gets one for each 256 MiB, up to 32. A short push so gains
+  almost nothing, and the gain of a long one is **extrapolated**.
+
+### What failed
+
+| Option | Result |
+| --- | --- |
+| Turns of 32 ms | Relay 2.07, 2.35 against 2.02, 2.28; group 1.64, 1.63 against 1.71, 1.76. It exceeds the 25 ms that a pacer makes up |
+| A connection's records share buffers of 1 MiB, the size of the group's, so that the pool maps less | 2.30, 2.25, 2.63 against 2.38, 2.33, 2.55, and without a cap 2.31, 2.22, 2.39 against 2.27, 2.23, 2.28. The peak grew by 7 to 42 MiB |
+| The same with huge pages | 2.00, 2.13 against 2.06, 2.01, with 20 MiB more. A head in `fast-relay` took 2.79 to 2.81 against 2.92 to 3.03 |
+| The chunker takes two bytes in each step of its dependency chain | 0.34 to 0.40 against 0.33 to 0.49, in a throwaway program |
+| Open packets straight from the ring. Not built | An estimated 0.07, but the daemon could then change a packet between its authentication and its decryption |
+
+### The roofline, and why workers still do not run to completion
+
+`perf` with kernel stacks, one run each. The first two columns are CPU-bound hosts with 800 MB, and the third is a head in `fast-relay`, which forwards 0.67 copies.
+
+| | Group | Relay | Fast link |
+| --- | --- | --- | --- |
+| SHA-256, with its prefetching and joined chunks | 0.51 | 0.52 | 0.57 |
+| Ed25519 | 0.10 | 0.09 | 0.10 |
+| AES-GCM | 0.22 | 0.33 | 0.37 |
+| Copies from the ring, or from and to sockets | 0.17 | 0.33 | 0.35 |
+| The kernel's TCP | | 0.27 | 0.47 |
+| The aligning copy, writes and syncs; or the tmpfs | 0.21 | 0.24 | 0.93 |
+| **Work on each byte** | **1.21** | **1.78** | **2.79** |
+| Mapping a window's memory, which a push pays once | 0.15 | 0.19 | 0.04 |
+| Other softirqs, mostly the test bed's packet steering | | | 0.6 |
+| Sleeps, wake-ups, the protocol and the rest | 0.38 | 0.55 | 0.85 |
+| Total | 1.74 | 2.52 | 4.28 |
+
+A frame spans four or five blocks, which arrive on different connections, so no thread receives a whole frame. Workers that run to completion need whole frames on a stripe,
+which the [pull engine](pull-engine.md) rejected for slow links. They were not built, because the profile leaves them little:
+
+- The wake-ups between threads, by futex and eventfd, are 1.4% of the samples in `fast-relay`, and the sleeps between turns 3.5%.
+- Warm caches would save an estimated 0.2: the prefetching, and part of the hashing and sealing.
+- The prototype's factor of 3.3 came from using four threads instead of one. Connections and hashing already run on several.
+- 1.5 times `mbuffer` is out of reach for any threading. The kernel serializes the writes to one file on a tmpfs, which [stop at 10 to 12.5 Gbit/s](receiver-write-path.md), where `mbuffer` is too.
+  The prototype's 20 Gbit/s had a file for each thread.
+
+What is left comes in pieces of 2% to 5%, all estimated: blocks of 500 kB (0.09), fewer requests than 3.7 for each MiB (0.05), scanning for headers on an overloaded relay (0.07),
+and keeping a batch's last partial page until the next batch (0.04).
