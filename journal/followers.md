@@ -21,6 +21,8 @@ A cloud node could not join by itself. A row needs the operator, a stable addres
 
 - A follower kept its supplier when it moved to another member, whose order differed. Four followers then waited for each other in a cycle, for the 6 s of the stall timeout.
   A supplier now counts only while the present member lists it.
+- 200 followers took two copies from the members in each of three runs, in 2.4 to 3.0 s. A probe's answer about a new log was compared with a status from before the follower knew of that log, so some
+  moved to another member. The runs below came after that fix, while the machine was busier.
 - The first test of priority failed although priority worked: the follower had left the busy member for the other one. The test now counts what the holder sends.
 
 ## Measurements
@@ -29,7 +31,7 @@ Real processes on loopback, on 12 CPUs of a busy machine: 3 members, random data
 
 | Followers | Dataset | Seconds from the verdict to the last publication | Copies that members sent to them | Most copies that one follower sent |
 | --- | --- | --- | --- | --- |
-| 200 | 8 MB | 2.4, 2.8, 3.0 | 2.0 in each run | 3.0 to 4.3 |
+| 200 | 8 MB | 3.5, 4.4, 4.5 | 1.0 | 2.0 |
 | 1 | 500 MB | 1.2, 1.5, 1.6 | 1.0 | |
 
 Two followers behind a masquerading router, in network namespaces and as an unprivileged user, ran the commands of the Kubernetes examples. The second fetched from the first.

@@ -69,7 +69,7 @@ Upstream::Upstream(Environment& environment, const UpstreamOptions& options, std
                    std::vector<Address> members)
     : environment_(environment), options_(options), name_(std::move(name)), members_(std::move(members)) {}
 
-bool Upstream::poll(FollowRequest request, const RecordHandler& handle_record, PollTimer& timer) {
+bool Upstream::poll(const FollowRequest& request, const RecordHandler& handle_record, PollTimer& timer) {
   if (!link_) connect(request.state, timer);
   if (!link_) return false;
   const bool has_new_status = poll_link(request, handle_record, timer);

@@ -26,7 +26,7 @@ class Upstream {
   Upstream(Environment& environment, const UpstreamOptions& options, std::string name, std::vector<Address> members);
 
   /// Repeats `request`, whose `state` is the follower's own record. Returns true if get_status() is new.
-  bool poll(FollowRequest request, const RecordHandler& handle_record, PollTimer& timer);
+  bool poll(const FollowRequest& request, const RecordHandler& handle_record, PollTimer& timer);
   /// Moves to another member. `cause` completes a sentence about this one.
   void abandon_member(const std::string& cause, TimePoint now);
 

@@ -21,7 +21,7 @@ class ReceiverNode final : public ResidentNode {
 
   /// Resumes the stored transfers.
   ReceiverNode(Environment& environment, const Inputs& inputs, TimePoint now);
-  ~ReceiverNode();
+  ~ReceiverNode() override;
   ReceiverNode(const ReceiverNode&) = delete;
   ReceiverNode& operator=(const ReceiverNode&) = delete;
 
