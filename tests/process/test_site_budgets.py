@@ -68,7 +68,7 @@ def test_stream_overtakes_a_push(start_cluster):
     receiver = list_site(cluster, "site1")[-1]
     push = cluster.start_send(generate_source(cluster, 60 * MB), DATASET, *options)
     wait_for_limit(push, "max_site_rate")
-    stream = StreamSpec("updates", 1, 4 * MB)
+    stream = StreamSpec("updates", 1, 8 * MB)
 
     producer = StreamProducer(cluster, stream, *options)
     reader = StreamReader(cluster, receiver, stream)
@@ -76,8 +76,8 @@ def test_stream_overtakes_a_push(start_cluster):
     first_offset = receiver.get_transfer(DATASET)["durable_offset"]
     wait_until(lambda: reader.get_offset() == stream.total_bytes, "the stream has arrived")
 
-    # An even division would give the push 4 MB. Its offset moves in frames of 1 MiB.
-    assert receiver.get_transfer(DATASET)["durable_offset"] - first_offset < 3 * MB
+    # An even division would give the push 8 MB. Its offset moves in frames of 1 MiB.
+    assert receiver.get_transfer(DATASET)["durable_offset"] - first_offset < 5 * MB
     producer.sender.wait_for_report()
 
 
@@ -131,7 +131,7 @@ def test_reload_applies_max_rate_from_the_config_file(start_cluster):
 
 def test_upstream_site_supplies_its_downstream_site(start_cluster):
     cluster = start_cluster(9, site_count=3, data_path=DataPath.RELAY)
-    source = generate_source(cluster, 6 * MB)
+    source = generate_source(cluster, 10 * MB)
     options = write_sites(cluster, "[site.site2]\ningress-rate = '16mbit'\n[site.site1]\nupstream = 'site2'\n")
 
     check_delivery(cluster, cluster.start_send(source, DATASET, *options), source)
@@ -139,5 +139,6 @@ def test_upstream_site_supplies_its_downstream_site(start_cluster):
     def read_site_output(site):
         return sum_counter(cluster.get_fanout().read_statistics()["links"]["site"][site]["up"], "offered_bytes")
 
+    # A member bypasses an upstream supplier that a busy machine delays.
     wait_until(lambda: read_site_output("site2") > 5 * MB, "the statistics show site2's output")
     assert read_site_output("site1") < MB
