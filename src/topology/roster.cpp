@@ -219,7 +219,9 @@ RangeSet Roster::list_keyed_members() const {
 }
 
 std::span<const MemberIndex> Roster::get_gateways(uint32_t site) const {
-  return std::ranges::equal_range(gateways, site, {}, [&](MemberIndex gateway) { return members[gateway].site; });
+  const auto get_site = [&](MemberIndex gateway) { return members[gateway].site; };
+  return {std::ranges::lower_bound(gateways, site, {}, get_site),
+          std::ranges::upper_bound(gateways, site, {}, get_site)};
 }
 
 std::vector<Address> Roster::list_gateway_addresses(uint32_t site) const {

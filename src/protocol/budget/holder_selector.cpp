@@ -29,8 +29,8 @@ void HolderSelector::set_rosters(const std::vector<const TransferContext*>& cont
   Candidates candidates;
   for (const TransferContext* context : contexts) {
     const std::vector<Member>& members = context->topology->roster.members;
-    for (const Member& member :
-         std::ranges::equal_range(members, context->get_site(context->self), {}, &Member::site)) {
+    for (const Member& member : members) {
+      if (member.site != members[context->self].site) continue;
       const bool is_self = &member == &members[context->self];
       if (!member.has_address() && !is_self) continue;
       const uint64_t rank = NameHash::compute(member.address.to_string()).whole_name;

@@ -13,7 +13,7 @@ Json run_sites(std::string_view options, std::string_view sites = "") {
   Scenario scenario = parse_scenario(fmt::format("--time-limit 60s {}", options));
   scenario.transfer.cluster.sites = sites;
   scenario.ends_with_survivors = true;
-  const Json result = run_scenario(scenario);
+  Json result = run_scenario(scenario);
   EXPECT_EQ(result["survivor_completion_s"]["incomplete_count"], 0) << options;
   EXPECT_EQ(result["ejections"]["survivor_count"], 0) << options;
   return result;
