@@ -147,11 +147,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.budgets", description=__doc__)
     parser.add_argument("case", choices=cases)
     parser.add_argument("--receivers", type=int, default=24)
-    parser.add_argument("--multicast", action="store_true")
     arguments = parser.parse_args()
-    data_path = DataPath.MULTICAST if arguments.multicast else DataPath.NAMESPACE_RELAY
     spec = ClusterSpec(
-        arguments.receivers, data_path, site_count=3, rack_size=3, link_rate=100 * MBIT, site_round_trip_s=ROUND_TRIP_S
+        arguments.receivers,
+        DataPath.NAMESPACE_RELAY,
+        site_count=3,
+        rack_size=3,
+        link_rate=100 * MBIT,
+        site_round_trip_s=ROUND_TRIP_S,
     )
     with Cluster(spec) as cluster:
         print(json.dumps(cases[arguments.case](cluster), indent=1))

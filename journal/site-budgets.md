@@ -47,10 +47,30 @@ The rest of the excess is what the slow rack drops, and its suppliers send again
 
 ## Measurements
 
-`python3 -m bench.budgets sharing|isolation|reload` measures the bound, the use of the budget and the delay of a reload.
+`python3 -m bench.budgets`: 24 real receivers over TCP in three sites of network namespaces, 40 ms apart, with hosts at 100 Mbit/s. Twelve CPUs of a machine that
+was otherwise overloaded. Rates include Ethernet headers.
+
+`sharing` sends a stream of 5 Mbit/s and a push of 40 MB, and a rack of each remote site returns 4 s into the push. Three runs:
+
+| Over the budget | 40 Mbit/s on a link of 100 | 20 Mbit/s on a link of 50 |
+| --- | --- | --- |
+| Highest 2 s | 1.016, 1.011, 1.009 | 1.009, 1.026, 1.014 |
+| Mean during the push | 0.950, 0.947, 0.952 | 0.970, 0.966, 0.966 |
+| Lowest 2 s during the push | 0.910, 0.901, **0.864** | 0.921, 0.909, **0.874** |
+
+The stream's median latency was 0.14 to 0.17 s, and its highest 0.45, 0.97 and 0.89 s. A fourth, earlier run, whose readings of the links were too sparse to use,
+reached **1.04 s**. The cause of those peaks is not isolated.
+
+| Case | Result |
+| --- | --- |
+| `isolation`: an uncapped site's time beside a site at 20 Mbit/s, over its time without it | 0.95, 0.84, 0.98. The push without it always came first, and took 9.0 to 9.5 s |
+| `reload`: the rate from 2 to 4 s after the command, over the new budget of 5, 60 or 10 Mbit/s | 0.96 to 0.99, in two runs |
+| `sharing` with `--multicast`, where the testbed's bridges flood every site | **2.5**, the links' rate. Not joining stops only a link that forwards by membership, as the fan-out layer and the simulator do |
+| `fuzz --site-budgets`, seeds 1 to 150 (simulated) | No failure |
 
 ## Not done
 
+- A link that floods multicast carries the group beside the budget. Release 0.4.0 held the whole group to `--max-site-rate`.
 - Parts of a site that cannot reach each other each elect a holder. So do transfers whose rosters have no receiver of the site in common.
 - The roster, a stream's take-over and followers fetch without grants.
 - A site whose multicast is an island, or whose transfer has a `--max-rate` below the budget, could stay in the group.
