@@ -3,13 +3,16 @@
 import argparse
 import json
 import signal
+import socket
 import time
+from pathlib import Path
 from typing import Any
 
 from bench.arguments import parse_rate, parse_size
 from tools.testbed.cluster import Cluster
 from tools.testbed.datasets import generate_dataset
 from tools.testbed.gateways import guard_sites, list_site_members
+from tools.testbed.namespaces import Network
 from tools.testbed.polling import wait_until
 from tools.testbed.spec import ClusterSpec, DataPath, format_rate
 from tools.testbed.streams import StreamProducer, StreamReader, StreamSpec, measure_longest_stall
@@ -19,12 +22,20 @@ SITES = ("site0", "site1", "site2")
 FAULT_SIGNALS = {"none": None, "kill": signal.SIGKILL, "hang": signal.SIGSTOP}
 
 
+def add_static_neighbours(network: Network) -> None:
+    """The sites share one broadcast domain, whose ARP requests would keep their links busy for many seconds."""
+    hardware_addresses = {host: "02:00:" + socket.inet_aton(host.address).hex(":") for host in network.hosts}
+    entries = [f"neighbour add {host.address} lladdr {value} dev eth0" for host, value in hardware_addresses.items()]
+    for host, value in hardware_addresses.items():
+        host.run_script("ip -batch - <<'END'", f"link set eth0 address {value}", *entries, "END")
+
+
 def run_transfers(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
     sites = guard_sites(cluster, SITES[-arguments.guarded_sites:])
     source = generate_dataset(cluster.directory / "source", arguments.size, seed=1, file_count=16)
     duration_s = arguments.size * 8 / arguments.rate
     stream = StreamSpec("updates", 1, round(arguments.stream_rate / 8 * duration_s), arguments.stream_rate, 4096)
-    options = [*sites.options, "--eject-after", "10s"]
+    options = [*sites.options, "--eject-after", "30s"]
     cluster.start_receivers()
     producer = StreamProducer(cluster, stream, *options)
     readers = {site: StreamReader(cluster, list_site_members(cluster, site)[-2], stream) for site in SITES}
@@ -37,7 +48,8 @@ def run_transfers(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
         gateway.process.send_signal(fault_signal)
         running.remove(gateway)
     for receiver in running:
-        wait_until(receiver.get_current_directory(DATASET_NAME).exists, f"{receiver.name} has published", 600)
+        directory = receiver.get_current_directory(DATASET_NAME)
+        wait_until(directory.exists, f"{receiver.name} has published", duration_s + 60)
     publication_s = time.monotonic() - sender.start_time
     reports = [process.wait_for_report(3 if fault_signal else 0) for process in (sender, producer.sender)]
     for reader in readers.values():
@@ -71,9 +83,11 @@ def main() -> None:
     parser.add_argument("--size", type=parse_size, default="10MB")
     parser.add_argument("--rate", type=parse_rate, default="8mbit", help="of the push")
     parser.add_argument("--stream-rate", type=parse_rate, default="1mbit")
+    parser.add_argument("--log-directory", type=Path, help="keeps the processes' logs")
     arguments = parser.parse_args()
     spec = ClusterSpec(arguments.receivers, DataPath.NAMESPACE_RELAY, site_count=len(SITES), site_round_trip_s=0.04)
-    with Cluster(spec) as cluster:
+    with Cluster(spec, saved_log_directory=arguments.log_directory) as cluster:
+        add_static_neighbours(cluster.get_network())
         print(json.dumps(run_transfers(cluster, arguments)))
 
 

@@ -23,6 +23,11 @@ bool may_talk_directly(const Topology& topology, MemberIndex first, MemberIndex 
          (may_leave_site(topology, first) && may_leave_site(topology, second));
 }
 
+bool may_use_forwarded_parent(const Topology& topology, StripeIndex stripe, MemberIndex member) {
+  const auto is_gateway = [&](MemberIndex node) { return std::ranges::binary_search(topology.roster.gateways, node); };
+  return is_gateway(member) || is_gateway(topology.plan.get_parent(stripe, member));
+}
+
 std::optional<std::string> describe_gateway_outage(const Roster& roster, uint32_t own_site, MemberIndex member,
                                                    const std::function<bool(MemberIndex)>& is_silent) {
   for (const uint32_t site : {own_site, roster.members[member].site}) {

@@ -5,6 +5,7 @@
 #include "protocol/identity/statements.h"
 #include "protocol/pull/pull_service.h"
 #include "protocol/rate/pacer.h"
+#include "topology/site_boundary.h"
 
 namespace treecast {
 namespace {
@@ -32,8 +33,14 @@ std::vector<MemberIndex> find_neighbours(const Topology& topology, MemberIndex n
   }
   const uint64_t member_count = topology.roster.members.size();
   for (uint64_t distance = 1; distance < member_count; distance *= 2) {
-    add_neighbour(static_cast<MemberIndex>((node + distance) % member_count));
-    add_neighbour(static_cast<MemberIndex>((node + member_count - distance) % member_count));
+    for (const uint64_t index : {node + distance, node + member_count - distance}) {
+      const auto member = static_cast<MemberIndex>(index % member_count);
+      if (node == kSenderIndex || may_talk_directly(topology, node, member)) {
+        add_neighbour(member);
+      } else if (topology.roster.members[node].is_gateway) {
+        std::ranges::for_each(topology.roster.get_gateways(topology.roster.members[member].site), add_neighbour);
+      }
+    }
   }
   return neighbours;
 }

@@ -52,7 +52,8 @@ void LaneRouter::add_direct_candidate(MemberIndex node, CandidateKind kind) {
 
 void LaneRouter::add_forwarded_candidates() {
   const Topology& topology = *context_.topology;
-  if (topology.roster.gateways.empty() || std::exchange(has_forwarded_candidates_, true)) return;
+  if (std::exchange(has_forwarded_candidates_, true) || !may_use_forwarded_parent(topology, stripe_, context_.self))
+    return;
   for (const MemberIndex node : topology.plan.get_backup_parents(stripe_, context_.self)) {
     if (may_talk_directly(topology, context_.self, node) || find_candidate(node)) continue;
     add_candidate(node, CandidateKind::kNeighbour);
@@ -72,7 +73,7 @@ void LaneRouter::add_candidates(CandidateKind kind) {
     added_kind_ = CandidateKind::kPeer;
   }
   if (*added_kind_ >= kind) return;
-  for (const MemberIndex node : find_neighbours(*context_.topology, context_.self)) add_direct_candidate(node, kind);
+  for (const MemberIndex node : find_neighbours(*context_.topology, context_.self)) add_candidate(node, kind);
   added_kind_ = kind;
 }
 
