@@ -87,3 +87,6 @@ had a load average of about 100, which dominates these figures, so they neither 
 | --- | --- | --- |
 | Multicast | 0.27, 0.21, 0.38 | 0.30, 0.22, 0.26 |
 | Relay | 0.12, 0.31, 0.23 | 0.24, 0.26, 0.24 |
+
+By multicast after the changes above, the p99 was 0.135, 0.161 and 0.110 s, alternating with 0.405, 0.267 and 0.131 s before them, at a load average of 90 to 220.
+So the latency is no worse, and the goal is still not shown.
