@@ -38,7 +38,18 @@ and with 0.1% loss where there is a group. A stall includes the start, and count
 - With host keys, the sender received 394 packets of all kinds in its busiest second. 224 of them were queries for its desired-state record, from the 56 members that it
   offered it to. Reports cannot exceed 100 a second for each child. The earlier 1,359 did not recur here or with 1,000 members and 100 MB; its own command was not repeated.
 - By relay, the direct children's acknowledgments add up to 1,300 packets a second at 1 Gbit/s.
-- **When the first root's host dies, the whole fleet searches for a parent for its reports:** 10,137 moves and 299,000 probes among 10,000 members. The data is not affected.
+- The last three rows precede the fix below.
+
+## The loss of the first root's host
+
+The whole fleet searched for a parent for its reports: 10,137 moves and 299,000 probes among 10,000 members. The data was not affected. A member asks the sender at once
+only if at most three candidates precede it. With ten members a host, the top of the tree had more than that on the dead host alone. So it waited for a draw with a
+probability of 64 over the fleet's size, and meanwhile every descendant gave up its detached parent. The first member of a host now counts hosts instead.
+
+| 5,000 members, a stream of 1 Mbit/s | Moves | Probes | Stall | Messages into the sender in the busiest second |
+| --- | --- | --- | --- | --- |
+| Counting members | 3,389 | 102,738 | 2.0 s | 238 |
+| Counting hosts | 13 | 87 | 0.9 s | 199 |
 
 ## Admission
 

@@ -1,5 +1,6 @@
 #include "protocol/receiver/parent_selector.h"
 
+#include <set>
 #include <utility>
 
 #include "protocol/backoff.h"
@@ -25,6 +26,16 @@ constexpr Duration kMaxHoldDownTime = 30s;
 constexpr uint64_t kSenderProberCount = 64;
 /// This many failed searches take longer than the failover of a root.
 constexpr uint32_t kDetachedSearchCount = 2;
+
+/// The members of another host fail together. Those of this member's host count singly, so that only the first few of a
+/// host turn to the sender.
+size_t count_failure_domains(const TransferContext& context, std::span<const ParentCandidate> candidates) {
+  if (std::ranges::count(candidates, Distance::kHost, &ParentCandidate::distance) > 0) return candidates.size();
+  std::set<uint32_t> hosts;
+  for (const ParentCandidate& candidate : candidates)
+    hosts.insert(context.topology->roster.members[candidate.node].host);
+  return hosts.size();
+}
 
 }  // namespace
 
@@ -136,7 +147,7 @@ void ParentSelector::send_probes(const Inputs& inputs) {
 // kSenderProberCount others ask the sender.
 bool ParentSelector::should_probe_sender(const Inputs& inputs) const {
   const auto sender = std::ranges::find(candidates_, kSenderIndex, &ParentCandidate::node);
-  if (sender - candidates_.begin() <= 3 || is_distrusted_) return true;
+  if (count_failure_domains(context_, {candidates_.begin(), sender}) <= 3 || is_distrusted_) return true;
   if (problem_ >= Problem::kUnfit && draw_sender_probe(inputs)) return true;
   // A lost path to the sender shows in a whole subtree, and only its top can resolve it.
   if (std::any_of(candidates_.begin(), sender, [](const auto& entry) { return entry.fitness != Fitness::kUnusable; }))
