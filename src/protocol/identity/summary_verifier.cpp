@@ -30,9 +30,10 @@ RangeSet SummaryVerifier::verify_summary(Summary& summary) {
     if (const Offset boundary = source_.find_frame_begin(claim.durable_end); boundary > 0) claim.durable_end = boundary;
   }
   for (Vote& vote : summary.votes) verify_entry(vote);
-  // A registration has no MAC, so only a claim shows that a keyed member has joined late.
+  // A registration has no MAC, so only a claim shows that a keyed member has joined late. Heads bundle no late join.
   for (Registration& registration : summary.registrations) {
-    if (keyed_members_.contains_value(registration.member)) registration.first_offset = 0;
+    if (keyed_members_.contains_value(registration.member) || !registration.bundled_members.empty())
+      registration.first_offset = 0;
   }
   std::erase_if(summary.claims, [](const Claim& claim) { return claim.members.empty(); });
   std::erase_if(summary.votes, [](const Vote& vote) { return vote.members.empty(); });

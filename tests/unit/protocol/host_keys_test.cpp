@@ -135,6 +135,14 @@ TEST(SummaryMacTest, NoChangeByAHeadCounts) {
   EXPECT_EQ(verify_summary(build_summary(1, 1, /*generation=*/4)), std::pair(RangeSet(), RangeSet()));
 }
 
+TEST(SummaryMacTest, NoRegistrationMarksAKeyedMemberAsLate) {
+  const KeyedNode sender(kSenderIndex);
+  const ConstantLog log;
+  Summary summary{.registrations = {{1, 7, 1000}, {kMemberCount, 8, 1000, {{1, 3}}}}};
+  SummaryVerifier(sender.context, log).verify_summary(summary);
+  for (const Registration& registration : summary.registrations) EXPECT_EQ(registration.first_offset, 0);
+}
+
 TEST(SummaryMacTest, MemberThatIsBehindRoundsItsOffsetOnlyUntilItStalls) {
   KeyedNode node(0);
   node.context.sender.sent_end = 27'936;
