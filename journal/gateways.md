@@ -51,9 +51,12 @@ Real processes behind nftables, with `python3 -m bench.gateways`, on a machine t
 | 30 | None | 12.2 s | 0.7 s | 1.14 | 30 of 30 |
 | 30 | A gateway is killed | 12.1 and 14.2 s | 0.4 and 0.6 s | 1.15 and 1.19 | 29 of 29 |
 
+With 300 members on 12 saturated CPUs (`--size 4MB --rate 2mbit --stream-rate 200kbit`, one run), all 299 survivors got the push and the stream, and `inventory` listed them.
+The push took 46 s instead of 16, the stream stalled for 6 s, and 13 MB entered each remote site for 4.4 MB of data. The run has no counterpart without gateways, so their share of that is unknown.
+
 ## What failed
 
 - **A stall flooded the gateways.** At first every starved member could query its backup parents through the gateways, and every member that was cut off
   probed its remote neighbours for reports. With 300 members on saturated CPUs, each gateway forwarded 4,000 to 8,000 envelopes a second, and both remote sites were ejected.
-  That load grows with the site. Now only the gateways and their children look across the boundary, and the others look at the gateways.
+  That load grows with the site. Now only the gateways and their children look across the boundary, and the others look at the gateways. A gateway then forwarded 160 to 330 a second.
 - **The test network.** Its sites share one broadcast domain. With 300 hosts, packets took seconds across the sites' links, and no remote member joined. With static neighbour entries, all joined.
