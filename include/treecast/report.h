@@ -81,6 +81,7 @@ struct SendReport {
   std::optional<std::string> leader;
   std::vector<ReportedReceipt> receipts;
   std::string signature;  ///< The sender's, of the JSON text before it. Empty in the reports of releases before 0.5.0.
+  std::optional<Timeline> timeline;  ///< Unset there too, with `leader`, and for "revoke" and "retire".
 };
 
 /// Returns "delivered", "joined_late", "unconfirmed", "not_selected" or the ejection reason, or nullopt if the roster

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "treecast/timeline.h"
+
 namespace treecast {
 
 /// Totals since process start, by name.
@@ -151,6 +153,7 @@ struct SendStatus {
   std::string operation = "send";          ///< Or "rollback", "revoke" or "retire".
   uint64_t generation = 0;                 ///< See TransferStatus. Zero while `running` is true.
   bool cancelled = false;  ///< The run failed because `cancel` stopped it, or was refused for revoked contents.
+  std::optional<Timeline> timeline;  ///< As in SendReport, so far. Unset in progress callbacks.
 };
 
 /// Returns the words that follow "limited by", such as "packet loss" for the cause "loss".

@@ -88,10 +88,11 @@ VirtualSender::VirtualSender(Node& node, Cluster& cluster, const VirtualLog& log
 void VirtualSender::start_session(const std::optional<SenderSession::Handover>& handover) {
   topology_ = log_.topology;
   nodes_.emplace(cluster_, *topology_);
-  session_.emplace(node_.get_environment(),
-                   SenderSession::Inputs{build_announcement(cluster_, options_, ++disk_.generation), options_.policy,
-                                         topology_, cluster_.get_signer(), source_, *this, quorum_},
-                   node_.get_local_time(), handover);
+  session_.emplace(
+      node_.get_environment(),
+      SenderSession::Inputs{build_announcement(cluster_, options_, ++disk_.generation), options_.policy, topology_,
+                            cluster_.get_signer(), source_, *this, quorum_, std::nullopt, false, &timeline_},
+      node_.get_local_time(), handover);
 }
 
 TimePoint VirtualSender::poll(TimePoint now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/timeline/timeline_recorder.h"
 #include "sim/core/roster_subset.h"
 #include "sim/scale/virtual_log.h"
 
@@ -62,6 +63,7 @@ class VirtualSender final : public Process, private MembershipJournal {
 
   const SenderSession& get_session() const { return *session_; }
   const MemberRecord& get_record(NodeIndex node) const { return nodes_->get_record(*session_, node); }
+  const TimelineRecord& get_timeline() const { return timeline_.get_record(); }
   /// In virtual time.
   std::optional<TimePoint> get_verdict_time() const { return verdict_time_; }
 
@@ -83,6 +85,7 @@ class VirtualSender final : public Process, private MembershipJournal {
   std::shared_ptr<const Topology> reloaded_topology_ = log_.topology;
   RosterQuorum quorum_;
   std::optional<NodeMap> nodes_;
+  TimelineRecorder timeline_{node_.get_local_time()};
   std::optional<SenderSession> session_;
   std::optional<TimePoint> verdict_time_;
 };

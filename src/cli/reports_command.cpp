@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/status_text.h"
+#include "cli/timeline_text.h"
 #include "treecast/logging.h"
 #include "treecast/state_directory.h"
 
@@ -13,6 +14,7 @@ struct ReportsArguments {
   std::filesystem::path state_directory;
   ReportFilter filter;
   bool is_json = false;
+  bool prints_timeline = false;
   bool verifies = false;
   std::filesystem::path key_file;
 };
@@ -21,6 +23,11 @@ std::string format_list_entry(const SendReport& report, const std::string& membe
   const std::string line = report.finished_at + " " + format_result_line(report);
   const std::optional<std::string> outcome = find_member_outcome(report, member_name);
   return outcome ? line + "  " + escape_text(member_name) + ": " + *outcome + "\n" : line;
+}
+
+std::string format_details(const SendReport& report, const ReportsArguments& arguments) {
+  if (!arguments.prints_timeline) return "";
+  return report.timeline ? format_timeline(*report.timeline) : "  the report has no timeline\n";
 }
 
 std::string describe_receipts(const SendReport& report) {
@@ -40,7 +47,7 @@ int run_verification(const ReportsArguments& arguments) {
     ++valid_count;
     print_output(arguments.is_json ? format_json(report) + "\n"
                                    : format_list_entry(report, arguments.filter.member_name) + "  " +
-                                         describe_receipts(report) + "\n");
+                                         describe_receipts(report) + "\n" + format_details(report, arguments));
   };
   const size_t failure_count =
       verify_reports(arguments.state_directory, arguments.filter, arguments.key_file, print_report);
@@ -51,8 +58,9 @@ int run_verification(const ReportsArguments& arguments) {
 int run_reports(const ReportsArguments& arguments) {
   if (arguments.verifies) return run_verification(arguments);
   visit_reports(arguments.state_directory, arguments.filter, [&](const SendReport& report) {
-    print_output(arguments.is_json ? format_json(report) + "\n"
-                                   : format_list_entry(report, arguments.filter.member_name));
+    print_output(arguments.is_json
+                     ? format_json(report) + "\n"
+                     : format_list_entry(report, arguments.filter.member_name) + format_details(report, arguments));
   });
   return kExitSuccess;
 }
@@ -64,6 +72,7 @@ void add_reports_command(CLI::App& application) {
   command.footer(
       "Examples:\n"
       "  treecast reports grch38 --member an0042 --until 2027-01-08     # what did this host hold?\n"
+      "  treecast reports grch38 --version 2027-01-08 --timeline        # why was it slow?\n"
       "  treecast reports grch38 --version 2027-01-08 --json");
   const auto arguments = std::make_shared<ReportsArguments>();
   ReportFilter& filter = arguments->filter;
@@ -73,6 +82,7 @@ void add_reports_command(CLI::App& application) {
   command.add_option("--member", filter.member_name, "Only sends to this member, with its outcome")->type_name("NAME");
   command.add_option("--since", filter.first_date, "The first date, in UTC")->type_name("YYYY-MM-DD");
   command.add_option("--until", filter.last_date, "The last date, in UTC")->type_name("YYYY-MM-DD");
+  command.add_flag("--timeline", arguments->prints_timeline, "Print where each run's time went, by phase and site");
   command.add_flag("--json", arguments->is_json, "Print the whole reports, one per line");
   command.add_flag("--verify", arguments->verifies, "Check the signatures and receipts; exit with 1 if a report fails");
   add_file_option(command, "--key", arguments->key_file, "receiver.key, for --verify");

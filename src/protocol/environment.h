@@ -13,6 +13,8 @@ namespace treecast {
 
 enum class LogLevel : uint8_t { kDebug, kInfo, kWarning };
 
+enum class CpuScope : uint8_t { kNetworkThread, kAllThreads };
+
 /// What the runtime or the simulator supplies to one node. Outlives the node.
 struct Environment {
   Transport& transport;
@@ -31,6 +33,8 @@ struct Environment {
   /// The latest poll after which requested bytes waited for a member's connection. Followers are served after those.
   TimePoint member_backlog_time = kInfinitePast;
   std::optional<Digest> object_secret;  ///< The keys of ObjectCookie::key_box are derived from it.
+  /// Returns the recent share of the time in which the threads could have used more CPU time. Empty in the simulator.
+  std::function<double(CpuScope scope, TimePoint now)> measure_cpu_load;
 
   std::array<uint8_t, 32> generate_secret() const {
     std::array<uint8_t, 32> secret{};

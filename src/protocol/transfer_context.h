@@ -13,6 +13,8 @@ namespace treecast {
 struct TransferCounters {
   uint64_t repair_bytes_sent = 0;
   uint64_t relay_bytes_sent = 0;
+  uint64_t ingress_size = 0;  ///< See SiteAccount.
+  uint64_t remote_group_size = 0;
 };
 
 /// Identifies the roster to which a session's member indexes refer.
@@ -49,6 +51,10 @@ struct TransferContext {
   const Address& get_address(MemberIndex node) const;
   std::string_view get_name(MemberIndex node) const;
   uint32_t get_site(MemberIndex node) const;
+  /// True if the data that `node` sends to this node enters its site.
+  bool is_remote(MemberIndex node) const {
+    return get_site(node) != get_site(self) || (node == kSenderIndex && get_announcement().is_sender_remote);
+  }
 
   /// Returns reuse_map, or an empty map if the member needs the skipped byte at `needed_offset`.
   const ReuseMap& select_reuse_map(Offset needed_offset, Offset literal_end) const {

@@ -38,6 +38,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverStatus, name, running, t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, site, rack, state, confirmed_offset, completion_s,
                                                 ejection_reason, conditions, address, silent_s, first_offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamBuffer, used_bytes, total_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FinishTimes, half_s, ninety_s, all_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TimelinePhase, name, start_s, finish)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteInterval, rate_bps, ingress_bps, cause)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteTimeline, name, member_count, finish, rate_bps, ingress_bytes,
+                                                cause, limit_s, intervals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LastMember, name, site, rack, finish_s, ejection_reason, cause, limit_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Timeline, phases, cause, limit_s, interval_s, sites, last_members,
+                                                descriptions)
 
 static void to_json(json& document, const SendLimit& limit) {
   document = {{"cause", limit.cause}, {"description", describe_limit_cause(limit.cause)}, {"member", limit.member}};
@@ -51,7 +59,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendStatus, kind, name, version,
                                                 sent_offset, confirmed_offset, spooled_offset, rate_bps, limit,
                                                 member_count, joined_count, complete_count, ejected_count, slowest,
                                                 racks_in_relay, members, counters, sent_rate_bps, remaining_s, buffer,
-                                                finished_at, error, operation, generation, cancelled)
+                                                finished_at, error, operation, generation, cancelled, timeline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedFile, path, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportedEjection, name, reason, detail, durable_offset, notice_acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairOrigins, sender_repair_bytes, head_repair_bytes, head_relay_bytes)
@@ -62,7 +70,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SendReport, result, error, kind,
                                                 started_at, finished_at, duration_s, delivered, ejected, unconfirmed,
                                                 completion_s, conditions, repair_origins, counters, operation,
                                                 not_selected, joined_late, base, removed, forced_roster,
-                                                missed_previous_end, leader, receipts)
+                                                missed_previous_end, leader, receipts, timeline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendEvent, time, event, dataset, version, member, reason, elapsed_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionInventory, version, checksum, gate_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInventory, name, current, checksum, gate_open, versions, transfer_version,

@@ -4,6 +4,7 @@
 
 #include "topology/plan.h"
 #include "wire/data_packet.h"
+#include "wire/time_account.h"
 
 namespace treecast {
 
@@ -63,9 +64,10 @@ struct StripeRoute {
   /// The node's first missing offset, if its own path is too slow for the stripe.
   std::optional<Offset> limited_offset;
   bool is_stalled = false;  ///< The node receives nothing of the stripe, and is going to replace its own parent.
+  TimeCause cause = TimeCause::kStartup;  ///< What the node's requests wait for.
 
   void visit_fields(auto& visit) {
-    visit(prospect, position, is_backlogged, parent, detours, limited_offset, is_stalled);
+    visit(prospect, position, is_backlogged, parent, detours, limited_offset, is_stalled, cause);
   }
 };
 

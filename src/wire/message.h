@@ -100,9 +100,11 @@ struct SenderState {
   Offset frame_begin = 0;  ///< A frame boundary near sent_end, at which a late member can take up the live data.
   Offset reuse_end = 0;    ///< The end of the last range that the sender has decided to skip.
   StreamState stream;
+  std::optional<TimeCause> limit;  ///< Why the sender sends no faster. Unset once it has sent the whole log.
 
   void visit_fields(auto& visit) {
-    visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended, frame_begin, reuse_end, stream);
+    visit(generation, tick, epoch, sent_end, release_offset, rate, is_group_suspended, frame_begin, reuse_end, stream,
+          limit);
   }
 };
 

@@ -6,6 +6,7 @@
 
 #include "crypto/mac.h"
 #include "wire/announcement.h"
+#include "wire/time_account.h"
 
 namespace treecast {
 
@@ -188,8 +189,12 @@ struct Summary {
   std::vector<ConditionSet> conditions;
   std::vector<Vote> votes;  ///< Those without a MAC have distinct keys.
   std::vector<Receipt> receipts;
+  std::vector<MemberAccount> member_accounts;
+  std::vector<SiteAccount> site_accounts;  ///< Not merged: see AccountReader.
 
-  void visit_fields(auto& visit) { visit(statistics, claims, registrations, faults, conditions, votes, receipts); }
+  void visit_fields(auto& visit) {
+    visit(statistics, claims, registrations, faults, conditions, votes, receipts, member_accounts, site_accounts);
+  }
 };
 
 }  // namespace treecast

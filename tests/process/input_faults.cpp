@@ -6,6 +6,7 @@
 //   FAULT_BLOCKED_LSTAT    blocks lstat of the entries with this name forever, as a hard NFS mount does.
 //   FAULT_BLOCKED_READ     does the same to pread of the files with this name.
 //   FAULT_SLOW_PREFIX      delays pread and fstatfs of the files whose names start with it, and logs their overlap.
+//   FAULT_SLOW_MS          sets that delay. The default is 50.
 //   FAULT_LONG_HASH_RELEASE   blocks the hashing of inputs that are longer than any chunk until this file exists.
 //   FAULT_NFS4_ACL_DIRECTORY  has the attribute "system.nfs4_acl" of each entry, in a file with the entry's name.
 
@@ -55,7 +56,8 @@ void delay_if_selected(const char* function_name, int descriptor, std::atomic<in
   const char* prefix = std::getenv("FAULT_SLOW_PREFIX");
   if (prefix == nullptr || get_path(descriptor).filename().string().rfind(prefix, 0) != 0) return;
   std::fprintf(stderr, "%d calls of %s overlap\n", ++call_count, function_name);
-  usleep(50'000);
+  const char* delay_ms = std::getenv("FAULT_SLOW_MS");
+  usleep((delay_ms != nullptr ? std::atoi(delay_ms) : 50) * 1000);
   --call_count;
 }
 

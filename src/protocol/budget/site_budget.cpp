@@ -156,10 +156,7 @@ void BudgetAccount::update(double payload_share, TimePoint now) {
   pacer_ = {};
 }
 
-bool BudgetAccount::is_charged(MemberIndex node) const {
-  return rate_ < kUnlimitedRate && (context_.get_site(node) != context_.get_site(context_.self) ||
-                                    (node == kSenderIndex && context_.get_announcement().is_sender_remote));
-}
+bool BudgetAccount::is_charged(MemberIndex node) const { return rate_ < kUnlimitedRate && context_.is_remote(node); }
 
 uint64_t BudgetAccount::get_quantum() const {
   return std::max(rate_.get_byte_count(kRoundDuration) / context_.layout.get_stripe_count(), kMinQuantum);

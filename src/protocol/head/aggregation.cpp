@@ -191,6 +191,7 @@ void merge_summary(Summary& summary, const Summary& other) {
   append_all(summary.registrations, other.registrations);
   append_all(summary.faults, other.faults);
   append_all(summary.receipts, other.receipts);
+  append_all(summary.member_accounts, other.member_accounts);
   for (const Vote& vote : other.votes) merge_vote(summary.votes, vote);
   for (const ConditionSet& added : other.conditions) {
     const auto existing = std::find_if(summary.conditions.begin(), summary.conditions.end(),
@@ -219,6 +220,7 @@ void compact_summary(Summary& summary, uint64_t offset_tolerance) {
   summary.faults.resize(std::min(summary.faults.size(), kMaxFaultCount));
   std::ranges::sort(summary.receipts);
   summary.receipts.resize(std::min(summary.receipts.size(), kMaxReceiptCount));
+  keep_last_members(summary.member_accounts);
 }
 
 void merge_authenticated_entries(Summary& summary, size_t capacity) {
@@ -242,6 +244,8 @@ std::vector<Summary> split_summary(Summary summary, size_t capacity) {
   add_list(&Summary::conditions);
   add_list(&Summary::votes);
   add_list(&Summary::receipts);
+  add_list(&Summary::member_accounts);
+  add_list(&Summary::site_accounts);
   return splitter.take_parts();
 }
 

@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "protocol/head/group_source.h"
 #include "protocol/pull/pull_service.h"
+#include "protocol/timeline/lane_causes.h"
 
 namespace treecast {
 namespace {
@@ -95,7 +97,20 @@ StripeRoute PullFetcher::get_route(Offset offset, Offset reuse_end) const {
   StripeRoute route = cursor.get_lanes()[context_.layout.get_stripe(offset)].get_route();
   route.position = cursor.find_position();
   route.is_backlogged = backlog_.get_duration(sample_time_) >= kOverdueDelay;
+  // A child shares none of this member's own limits.
+  const bool has_own_limit = time_sample_.is_backlogged || time_sample_.wait_cause == TimeCause::kLink;
+  const LaneCauses causes{context_, cursor, missing_, is_budget_limited()};
+  route.cause =
+      has_own_limit ? TimeCause::kUpstream : causes.find_lane_cause(context_.layout.get_stripe(offset), sample_time_);
   return route;
+}
+
+TimeAccountant::Sample PullFetcher::take_time_sample(TimePoint now) {
+  std::optional<TimeCause> cause;
+  if (puller_)
+    cause = LaneCauses{context_, puller_->get_first_cursor(), missing_, is_budget_limited()}.find_main_cause(now);
+  if (cause && unicast_rate_ >= context_.get_announcement().max_rate) cause = TimeCause::kMaxRate;
+  return time_sample_ = {replica_.get_status().backlog_size > window_.get_size() / 4, cause, fetched_byte_count_};
 }
 
 Range PullFetcher::accept_range(Range offsets) {
@@ -116,6 +131,8 @@ void PullFetcher::handle_data(const DataHeader& header, const Payload& payload, 
   const uint64_t size = payload.size;
   if (!header.is_from_group) return;
   context_.environment.counters.group_bytes_received += size;
+  if (header.path_tag == kSenderPathTag && context_.is_remote(kSenderIndex))
+    context_.counters.remote_group_size += size;
   group_.handle_data(header, size, now);
   has_received_group_data_ = true;
   losses_.advance_sent_end(context_.layout.get_stripe(header.offset), header.offset + size);

@@ -8,6 +8,7 @@
 #include "protocol/receiver/group_listener.h"
 #include "protocol/receiver/progress_monitor.h"
 #include "protocol/receiver/receive_window.h"
+#include "protocol/timeline/time_accountant.h"
 
 namespace treecast {
 
@@ -70,6 +71,7 @@ class PullFetcher {
   }
   /// Bytes received in this generation.
   uint64_t get_fetched_byte_count() const { return fetched_byte_count_; }
+  TimeAccountant::Sample take_time_sample(TimePoint now);
 
  private:
   /// Returns the part of `offsets` that has a buffer.
@@ -126,6 +128,7 @@ class PullFetcher {
   Rate unicast_rate_;
   Rate peak_unicast_rate_;  ///< Of the last seconds.
   uint64_t fetched_byte_count_ = 0;
+  TimeAccountant::Sample time_sample_;  ///< The latest.
 };
 
 }  // namespace treecast

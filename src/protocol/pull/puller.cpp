@@ -64,6 +64,7 @@ void Puller::receive_records(const Sink& sink, TimePoint now) {
 void Puller::handle_delivery(const Peer& peer, const Peer::Delivery& delivery, const Sink& sink, TimePoint now) {
   const auto& [reply, payload] = delivery;
   const StripeLayout& layout = context_.layout;
+  if (context_.is_remote(peer.get_node())) context_.counters.ingress_size += payload.size;
   if (payload.size > 0) sink.handle_payload(reply.offset, payload);
   if (reply.skip) sink.handle_skip(*reply.skip);
   visit_cursors([&](Cursor& cursor) {

@@ -24,6 +24,7 @@ void remove_member(Summary& summary, MemberIndex member) {
                 [&](const Registration& entry) { return entry.member == member && entry.bundled_members.empty(); });
   std::erase_if(summary.faults, is_about_member);
   std::erase_if(summary.receipts, is_about_member);
+  std::erase_if(summary.member_accounts, is_about_member);
 }
 
 }  // namespace
@@ -46,6 +47,7 @@ MemberSession::MemberSession(Environment& environment, const Inputs& inputs, Tim
       stream_follower_(context_, replica_, now),
       claimant_(context_, inputs.vote),
       reporter_(context_),
+      accountant_(context_, replica_, now),
       rate_floor_(context_.get_announcement().min_rate, context_.get_announcement().get_rate_window()),
       contact_time_(now) {
   replica_.set_archive(is_archive(context_, context_.self));
@@ -81,7 +83,9 @@ void MemberSession::handle_message(const Message& message, const Address& source
   } else if (const auto* offer = std::get_if<Offer>(&message.body)) {
     if (report_uplink_) report_uplink_->handle_offer(*offer, origin);
   } else if (const auto* report = std::get_if<Report>(&message.body)) {
-    if (parent_role_.collector.handle_report(*report, now) && report->is_urgent) reporter_.set_urgent();
+    if (!parent_role_.collector.handle_report(*report, now)) return;
+    accountant_.handle_report(*report, now);
+    if (report->is_urgent) reporter_.set_urgent();
   } else if (const auto* notice = std::get_if<Signed<Notice>>(&message.body)) {
     parent_role_.announcer.store_notice(*notice);
   } else {
@@ -119,6 +123,8 @@ void MemberSession::poll(PollTimer& timer, bool makes_offers) {
   const bool is_background = !context_.is_active() || (is_ejected() && !context_.is_stream());
   fetcher_->set_awaited_ends(parent_role_.server.get_awaited_ends());
   fetcher_->poll(is_background, timer);
+  if (accountant_.is_sample_due(timer.now))
+    accountant_.add_sample(fetcher_->take_time_sample(timer.now), is_ejected(), timer.now);
   poll_gateways(timer);
   if (makes_offers) {
     parent_role_.poll({replica_, find_served_end(timer.now)}, timer);
@@ -190,6 +196,7 @@ void MemberSession::handle_heartbeat(const Heartbeat& heartbeat, MemberIndex ori
     sender.release_offset = heartbeat.sender.release_offset;
     sender.frame_begin = std::min(heartbeat.sender.frame_begin, kMaxOffset);
     sender.is_group_suspended = heartbeat.sender.is_group_suspended;
+    sender.limit = heartbeat.sender.limit;
   }
   stream_follower_.handle_heartbeat(heartbeat, now);
   sender.epoch = std::max(sender.epoch, heartbeat.sender.epoch);
@@ -294,6 +301,7 @@ void MemberSession::poll_reports(PollTimer& timer) {
   if (authenticator_) authenticator_->authenticate_summary(summary, status.first_offset, timer.now);
   merge_summary(summary, collect_child_summaries(binding, timer.now));
   if (merges_macs_) merge_authenticated_entries(summary, compute_list_capacity(kMinPacketSize));
+  accountant_.add_to_summary(summary, binding.get_parent_token());
   reporter_.send(std::move(summary), binding, timer);
 }
 

@@ -12,6 +12,7 @@
 #include "protocol/receiver/transfer_snapshot.h"
 #include "protocol/stream/late_joiner.h"
 #include "protocol/stream/stream_follower.h"
+#include "protocol/timeline/time_accountant.h"
 
 namespace treecast {
 
@@ -92,6 +93,7 @@ class MemberSession {
   StreamFollower stream_follower_;
   Claimant claimant_;
   Reporter reporter_;
+  TimeAccountant accountant_;
   RateFloorMonitor rate_floor_;
   TickMonitor tick_monitor_;
   ConditionTimer spool_full_;

@@ -8,6 +8,7 @@
 #include "protocol/rate/rate_estimator.h"
 #include "protocol/sender/revoked_contents.h"
 #include "protocol/state/verdict_reports.h"
+#include "protocol/timeline/timeline_recorder.h"
 
 namespace treecast {
 namespace {
@@ -49,6 +50,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
       source_(inputs.source),
       journal_(inputs.journal),
       quorum_(inputs.quorum),
+      timeline_(inputs.timeline),
       has_handover_(handover.has_value()),
       parent_role_(
           context_, [](TimePoint /*now*/) { return HeadState{.is_attached = true}; },
@@ -76,6 +78,7 @@ SenderSession::SenderSession(Environment& environment, const Inputs& inputs, Tim
   }
   start_vote(now);
   context_.sender.tick = 1;
+  context_.sender.limit = TimeCause::kStartup;
   context_.sender.release_offset = source_.get_status().release_offset;
   governor_.update(statistics_, 0s, now);
   for (const Notice& notice : membership_.apply_durable_notices()) notice_sender_.enqueue_notice(notice);
@@ -93,6 +96,7 @@ void SenderSession::start_vote(TimePoint now) {
   quorum_.start_vote(label, context_.topology.get());
   is_announced_ = !resume_check_ && !awaits_roster_change() && !awaits_first_read();
   is_announced_ ? quorum_.add_announcement(context_.signed_announcement, now) : quorum_.start_vote(label, nullptr);
+  if (timeline_ && is_announced_) timeline_->start_session(context_.topology, now);
 }
 
 void SenderSession::check_superseding_commands(TimePoint now) {
@@ -268,6 +272,29 @@ RateGovernor::Decision SenderSession::find_rate_limit() const {
   return {decision.rate, RateLimitCause::kSource};
 }
 
+std::optional<TimeCause> SenderSession::find_time_cause() const {
+  if (!transmitter_.is_started()) return TimeCause::kStartup;
+  const SourceStatus& source = source_.get_status();
+  if (source.final_digest && context_.sender.sent_end >= source.produced_end) return std::nullopt;
+  const TimeCause pacing_cause = transmitter_.is_pulled() ? TimeCause::kSender : TimeCause::kGroupRate;
+  switch (find_rate_limit().cause) {
+    case RateLimitCause::kSource:
+      return TimeCause::kSource;
+    case RateLimitCause::kMajority:
+      return TimeCause::kMajority;
+    case RateLimitCause::kMaxRate:
+      return get_announcement().max_rate < kUnlimitedRate ? TimeCause::kMaxRate : pacing_cause;
+    case RateLimitCause::kMaxSiteRate:
+      return transmitter_.is_pulled() ? pacing_cause : TimeCause::kSiteRate;
+    case RateLimitCause::kBufferFull:
+    case RateLimitCause::kSpoolWindow:
+    case RateLimitCause::kSpoolUnread:
+      return TimeCause::kBuffer;
+    default:
+      return pacing_cause;
+  }
+}
+
 SessionProgress SenderSession::get_progress() const {
   const RateGovernor::Decision decision = find_rate_limit();
   return {context_.sender.sent_end,
@@ -292,6 +319,7 @@ std::optional<SenderSession::Handover> SenderSession::prepare_handover() const {
 
 void SenderSession::handle_report(const Report& report, TimePoint now) {
   if (!parent_role_.collector.handle_report(report, now)) return;
+  if (timeline_) timeline_->record_report(report, transmitter_.get_sent_byte_count(), verdict_ ? verdict_->time : now);
   Summary summary = report.summary;
   parent_role_.collector.forward_rejections(summary_verifier_.verify_summary(summary));
   parent_role_.collector.acknowledge_receipts(
@@ -490,6 +518,8 @@ void SenderSession::advance_tick(TimePoint now) {
   transmitter_.update_fallback(governor_.get_decision(), measured_rate, interval, now);
   context_.sender.is_group_suspended = transmitter_.is_group_suspended();
   context_.sender.frame_begin = transmitter_.find_live_frame(context_.sender.rate);
+  context_.sender.limit = find_time_cause();
+  if (timeline_ && transmitter_.is_started()) timeline_->record_transmission(!context_.sender.limit, now);
   ++context_.sender.tick;
   if (context_.is_stream()) leadership_check_.poll(now);
 }

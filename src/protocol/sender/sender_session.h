@@ -20,6 +20,8 @@
 
 namespace treecast {
 
+class TimelineRecorder;
+
 /// One run of the sender for a dataset or a stream, from the first offer to the verdict.
 ///
 ///   announcing --members have joined--> sending --all remaining members have published--> verdict --> finished
@@ -43,6 +45,7 @@ class SenderSession final : public SenderOperation {
     RosterQuorum& quorum;
     std::optional<Signed<LabelBinding>> known_binding;  ///< An earlier run's Verdict::conflicting_binding.
     bool is_resumed = false;                            ///< An earlier run has stored the transfer.
+    TimelineRecorder* timeline = nullptr;               ///< May be null.
   };
 
   SenderSession(Environment& environment, const Inputs& inputs, TimePoint now,
@@ -109,6 +112,8 @@ class SenderSession final : public SenderOperation {
   void poll_fork_detector(PollTimer& timer);
   void poll_election(PollTimer& timer);
   RateGovernor::Decision find_rate_limit() const;
+  /// See SenderState::limit.
+  std::optional<TimeCause> find_time_cause() const;
   bool is_disconnected() const;
   void process_reports(TimePoint now);
   void advance_tick(TimePoint now);
@@ -136,6 +141,7 @@ class SenderSession final : public SenderOperation {
   LogSource& source_;
   const MembershipJournal& journal_;
   RosterQuorum& quorum_;
+  TimelineRecorder* const timeline_;
   const bool is_continued_stream_ = context_.is_stream() && source_.get_status().produced_end > 0;
   const bool has_handover_;
 

@@ -39,6 +39,20 @@ void add_transfer_metrics(const TransferStatus& transfer, const MetricLabels& la
   metrics.add_gauge("transfer_lagging", "1 if the receiver is slower than the sender", labels, transfer.lagging);
 }
 
+void add_site_metrics(const SiteTimeline& site, const MetricLabels& labels, MetricSet& metrics) {
+  metrics.add_gauge("send_site_members", "Members of the site", labels, site.member_count);
+  metrics.add_gauge("send_site_rate_bytes_per_second", "A member's mean rate in this run", labels, site.rate_bps / 8);
+  metrics.add_gauge("send_site_ingress_bytes", "Received from other sites in this run", labels, site.ingress_bytes);
+  if (site.finish.all_s) {
+    metrics.add_gauge("send_site_completion_seconds", "From the start of this run until the site was complete", labels,
+                      *site.finish.all_s);
+  }
+  for (const auto& [cause, duration_s] : site.limit_s) {
+    metrics.add_gauge("send_site_limit_seconds", "A member's mean time under each limit in this run",
+                      append_label(labels, "cause", cause), duration_s);
+  }
+}
+
 }  // namespace
 
 std::string format_metrics(const ReceiverStatus& status) {
@@ -81,6 +95,10 @@ void add_send_metrics(const SendStatus& status, MetricSet& metrics) {
   metrics.add_gauge("send_racks_in_relay", "Racks without group data", labels, status.racks_in_relay.size());
   metrics.add_gauge("send_state", "1 for the run's state", append_label(labels, "state", status.state), 1);
   metrics.add_gauge("send_cancelled", "1 if the run was cancelled or refused", labels, status.cancelled);
+  if (status.timeline) {
+    for (const SiteTimeline& site : status.timeline->sites)
+      add_site_metrics(site, append_label(labels, "site", site.name), metrics);
+  }
   if (status.buffer) {
     metrics.add_gauge("send_buffer_used_bytes", "A stream's unconfirmed data", labels, status.buffer->used_bytes);
     metrics.add_gauge("send_buffer_size_bytes", "A stream's --buffer", labels, status.buffer->total_bytes);

@@ -9,6 +9,7 @@
 #include "crypto/random.h"
 #include "fanout/fanout_client.h"
 #include "runtime/log.h"
+#include "runtime/node/cpu_load_meter.h"
 #include "runtime/node/datagram_connections.h"
 #include "runtime/node/tcp_connections.h"
 
@@ -48,6 +49,7 @@ NodeRuntime::NodeRuntime(const EndpointOptions& options, const std::vector<Recei
       transport_(endpoint_, forwarding_, options, key_ring_, counters_),
       environment_{transport_, generate_random<uint64_t>, write_protocol_log} {
   environment_.identity = std::move(identity);
+  environment_.measure_cpu_load = std::bind_front(&CpuLoadMeter::measure_load, CpuLoadMeter());
   if (const std::optional<std::string> warning = get_socket_buffer_warning())
     write_log(LogSeverity::kWarning, *warning);
   if (const CapabilitySet disabled{kSupportedCapabilities.bits & ~get_local_capabilities().bits}; disabled.bits != 0)

@@ -196,7 +196,8 @@ void SendRun::report_blocked_scan(const SenderOptions& options, const std::strin
                          .time = now,
                          .verdict = Verdict{.failure = cause + " during the scan of the source", .time = now},
                          .members = std::vector<MemberRecord>(configuration_.topology->roster.members.size()),
-                         .counters = collect_counters({}, {}, {})});
+                         .counters = collect_counters({}, {}, {}),
+                         .timeline = std::make_shared<TimelineRecord>()});
   report.not_selected = list_unselected_members(configuration_);
   write_report_file(configuration_.report_file, sign_report(report, signer_) + "\n");
   options.on_blocked_input(report);
@@ -224,7 +225,7 @@ SendReport SendRun::run(const StopEvent& stop_event) {
   const bool needs_drain = !verdict.is_delivered && !verdict.is_state_stale && (!session_ || session_->accepts_input());
   const std::string drain_failure = needs_drain ? drain_input(*input_, runtime_) : "";
   verdict.failure += drain_failure;
-  SendSnapshot snapshot = take_snapshot();
+  SendSnapshot snapshot = take_full_snapshot();
   snapshot.verdict = verdict;
   if (verdict.is_delivered && input_->is_hashing_files()) wait_for_file_digests(snapshot, stop_event);
   const bool may_block =
@@ -409,7 +410,7 @@ void SendRun::create_session(const std::optional<SenderSession::Handover>& hando
   auto session = std::make_unique<SenderSession>(
       runtime_.get_environment(),
       SenderSession::Inputs{announcement_, policy, topology_, signer_, *transfer.source, *transfer.journal, quorum_,
-                            transfer.known_binding, transfer.is_resumed},
+                            transfer.known_binding, transfer.is_resumed, &timeline_},
       TimePoint::clock::now(), handover);
   session_ = session.get();
   operation_ = std::move(session);
@@ -541,6 +542,7 @@ void SendRun::check_input_reopening() const {
 void SendRun::report_events(TimePoint now) {
   for (const MemberEvent& event : operation_->take_events()) {
     if (announcement_.suppliers.contains_value(event.member)) continue;
+    timeline_.record_event(event, now);
     const std::optional<Notice>& notice = operation_->get_members()[event.member].notice;
     const bool has_reason = event.kind == MemberEvent::Kind::kEjected && notice;
     observer_.report_event({.time = format_timestamp(std::chrono::system_clock::now()),
@@ -576,6 +578,12 @@ SendSnapshot SendRun::take_snapshot() const {
   return snapshot;
 }
 
+SendSnapshot SendRun::take_full_snapshot() const {
+  SendSnapshot snapshot = take_snapshot();
+  if (session_) snapshot.timeline = std::make_shared<TimelineRecord>(timeline_.get_record());
+  return snapshot;
+}
+
 std::optional<double> SendRun::estimate_remaining_time(const SessionProgress& progress) const {
   const SenderSource& source = *input_->get_transfer().source;
   const Range pending{progress.sent_end, source.get_status().produced_end};
@@ -593,7 +601,8 @@ void SendRun::respond_in_background(std::function<std::string()> format_reply, c
 }
 
 void SendRun::handle_status_request(const ControlRequest&, const ControlResponder& respond) {
-  respond_in_background([snapshot = take_snapshot()] { return format_json(build_send_status(snapshot)); }, respond);
+  respond_in_background([snapshot = take_full_snapshot()] { return format_json(build_send_status(snapshot)); },
+                        respond);
 }
 
 void SendRun::handle_trees_request(const ControlRequest&, const ControlResponder& respond) {

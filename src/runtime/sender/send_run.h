@@ -4,6 +4,7 @@
 #include "protocol/sender/sender_session.h"
 #include "protocol/sender/withdrawal_session.h"
 #include "protocol/standby/ejection_recorder.h"
+#include "protocol/timeline/timeline_recorder.h"
 #include "runtime/control/control_server.h"
 #include "runtime/node/node_runtime.h"
 #include "runtime/sender/progress_meter.h"
@@ -70,7 +71,9 @@ class SendRun final : private PacketSink {
   void check_input_reopening() const;
   void answer_eject_requests();
   void report_events(TimePoint now);
+  /// Leaves out the timeline, which progress updates do not show.
   SendSnapshot take_snapshot() const;
+  SendSnapshot take_full_snapshot() const;
   std::optional<double> estimate_remaining_time(const SessionProgress& progress) const;
 
   void respond_in_background(std::function<std::string()> format_reply, const ControlResponder& respond);
@@ -105,6 +108,7 @@ class SendRun final : private PacketSink {
   RosterReloader reloader_;
   Announcement announcement_;
   std::shared_ptr<const Topology> topology_;  ///< Of operation_.
+  TimelineRecorder timeline_{start_time_};
   std::unique_ptr<SenderOperation> operation_;
   SenderSession* session_ = nullptr;  ///< operation_, unless that is a withdrawal.
   Range superseding_generations_;     ///< See SenderPolicy.

@@ -5,6 +5,7 @@
 
 #include "base/hex.h"
 #include "runtime/naming.h"
+#include "runtime/sender/timeline_builder.h"
 #include "topology/member_selector.h"
 
 namespace treecast {
@@ -175,6 +176,7 @@ SendStatus summarize_send(const SendSnapshot& snapshot) {
 
 SendStatus build_send_status(const SendSnapshot& snapshot) {
   SendStatus status = summarize_send(snapshot);
+  status.timeline = build_timeline(snapshot);
   for (MemberIndex index = 0; index < snapshot.members.size(); ++index) {
     status.members.push_back(build_member_status(snapshot, index));
   }
@@ -204,6 +206,7 @@ SendReport build_send_report(const SendSnapshot& snapshot) {
                     .operation = snapshot.operation};
   if (!snapshot.verdict->is_delivered) report.error = snapshot.verdict->failure;
   report.is_failure_permanent = report.error && (snapshot.verdict->is_cancelled || snapshot.verdict->is_superseded);
+  report.timeline = build_timeline(snapshot);
   if (!snapshot.transfer.base.empty()) report.base = snapshot.transfer.base;
   if (snapshot.checksum) report.checksum = format_digest(*snapshot.checksum);
   for (MemberIndex index = 0; index < snapshot.members.size(); ++index) {

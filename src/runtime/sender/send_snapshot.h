@@ -7,6 +7,8 @@
 
 namespace treecast {
 
+struct TimelineRecord;
+
 /// The state of a send, copied on the network thread so that another thread can convert it.
 /// The offsets in `progress` and `members`, notices included, are content offsets.
 struct SendSnapshot {
@@ -26,6 +28,7 @@ struct SendSnapshot {
   std::optional<StreamBuffer> buffer;
   std::string operation;
   ConditionHistory condition_history;
+  std::shared_ptr<const TimelineRecord> timeline;  ///< May be null.
 
   /// Replaces each log offset with get_content_offset(offset).
   void convert_offsets(const std::function<uint64_t(Offset)>& get_content_offset);
@@ -34,7 +37,7 @@ struct SendSnapshot {
   SendResult get_result() const;
 };
 
-/// Returns the status without SendStatus::members.
+/// Returns the status without SendStatus::members and SendStatus::timeline.
 SendStatus summarize_send(const SendSnapshot& snapshot);
 SendStatus build_send_status(const SendSnapshot& snapshot);
 /// Requires a verdict. Leaves SendReport::files empty.

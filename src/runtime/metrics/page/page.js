@@ -9,6 +9,7 @@ import {
 import {RateChart} from "./rate_chart.js";
 import {renderInventoryByRack, renderProgressByRack} from "./sites.js";
 import {createNotice, createRunNotice, renderSummary} from "./summary.js";
+import {renderTimeline} from "./timeline.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
@@ -71,6 +72,7 @@ function renderPage() {
     inventory,
     holders: inventory && !(isSending && status.kind === "dataset"),
     verdicts: verdicts?.length,
+    timeline: status?.timeline,
   };
   for (const element of document.querySelectorAll("[data-part]")) element.hidden = !parts[element.dataset.part];
   renderHeader();
@@ -80,6 +82,7 @@ function renderPage() {
   if (transfers) renderTransfers(transfers, overview.selected);
   if (verdicts) renderVerdicts(verdicts);
   if (parts.chart) chart.renderChart();
+  if (parts.timeline) renderTimeline(status);
   if (hasRun) {
     renderSummary(status);
     renderProgressByRack(status);
