@@ -81,6 +81,7 @@ change of a parent. Each row adds to those above it. "Full links" is that fleet,
 | A witness must carry 1 Mbit/s, or twice the member's rate | Every client of a narrow upload had another as its witness | That fleet in six seeds: stalls of 7 to 42 s at first, and 5 to 8 s in the end |
 | A parent that is level in its stripe is not behind | Overloaded roots lost their children, although they held the bytes | Partitioned sites within 1.5 T1: 1 or 2 seeds of 8, then 7 |
 | A lag is blamed only while the other stripes wait at the horizon | Lags of 200 kB caused moves | 9 seeds of 10 |
+| A parent that holds the needed byte is not behind, unless the lag is costly | Other changes of timing left 8 seeds of 10. A root fetches its own stripe only as far as its children ask | 10 seeds of 10. Without the condition, a narrow site held the others for 26 s instead of under 8 |
 
 Failed:
 
@@ -93,6 +94,6 @@ Failed:
 
 ## What this says about the design
 
-The engine was meant to end the guessing about whose fault a delay is. It still guesses, with about 65 constants where the goal is 40. The simulator's tests
-now pass under three seeds, but some by a few percent. Requests that go to whichever holder has room, without a parent
+The engine was meant to end the guessing about whose fault a delay is. It still guesses, with about 65 constants where the goal is 40. Some simulator tests
+still pass by a few percent: under one other seed, `SpoolSmallerThanBuffer.LaggingMemberIsEjectedWhenTheSpoolsFill` stalls for 5.05 s against its limit of 5. Requests that go to whichever holder has room, without a parent
 to leave, might remove most of these rules. That was not tried.

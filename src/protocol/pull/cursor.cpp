@@ -27,7 +27,7 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
                              std::exchange(group_stripes_, demand.group_stripes) != demand.group_stripes ||
                              timer.now >= std::min(get_review_time(), latest_review_time_ + kHeartbeatInterval);
   if (is_review_due) update_overdue_end(demand.known_end, timer.now);
-  const bool is_held_back = is_review_due && demand.is_held_back && is_at_horizon(demand);
+  if (is_review_due) is_held_back_ = demand.is_held_back && is_at_horizon(demand);
   for (StripeIndex stripe = 0; stripe < lanes_.size(); ++stripe) {
     const bool is_repair = (demand.group_stripes >> stripe & 1) != 0;
     const Offset horizon = std::max(demand.horizon, demand.awaited_ends[stripe]);
@@ -37,7 +37,7 @@ void Cursor::poll(const CursorDemand& demand, PollTimer& timer) {
          .known_end = demand.known_end,
          .overdue_end = overdue_end_,
          .behind_end = behind_end_,
-         .is_held_back = is_held_back,
+         .is_held_back = is_held_back_,
          .is_repair = is_repair,
          .is_capped = std::min(demand.max_rate, account_.get_rate()) < kUnlimitedRate,
          .is_backlogged = demand.is_backlogged});

@@ -56,6 +56,7 @@ class Cursor {
   std::deque<std::pair<TimePoint, Offset>> passed_ends_;  ///< The offsets that most stripes had passed recently.
   Offset overdue_end_ = 0;
   Offset behind_end_ = 0;
+  bool is_held_back_ = false;  ///< See LaneDemand.
   TimePoint review_time_ = kInfinitePast;
   TimePoint latest_review_time_ = kInfinitePast;
   Pacer pacer_;

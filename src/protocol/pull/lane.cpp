@@ -29,8 +29,10 @@ void Lane::handle_holdings(MemberIndex node, const StripeHoldings& holdings, Tim
   // A node that has been behind must catch up further, or its former children would return and leave in turns.
   const Offset level_end = candidate->is_behind ? demand_.overdue_end : demand_.behind_end;
   // A node that is level in this stripe keeps its children, since they would take another node's upload.
+  // So does a parent that holds the needed byte, as long as the lag is no reason to move in review_lag() either.
+  const bool keeps_supplying = candidate == router_.get_parent() && !candidate->held.empty() && !is_lag_costly();
   // A single stripe's level_end follows its parent, and not this member.
-  const bool has_lower_position = std::max(route.position, holdings.held_end) < level_end &&
+  const bool has_lower_position = std::max(route.position, holdings.held_end) < level_end && !keeps_supplying &&
                                   (context_.layout.get_stripe_count() > 1 || has_lower_offset);
   // A limited node whose own supplier is as near can be passed without a second copy across a link.
   const bool can_be_passed = route.parent && compute_distance(context_, *route.parent) <= candidate->get_distance();
@@ -138,7 +140,7 @@ void Lane::review_lag(Candidate* supplier, TimePoint now) {
     return;
   }
   // Where all uploads are full, a move would only make another supplier slow. Overdue ranges move in any case.
-  if (!lag_.is_severe() && !demand_.is_held_back) return;
+  if (!is_lag_costly()) return;
   lag_.record_own_limit(now);
   if (supplier->served_end < needed_offset_ + held_size / 2 && lag_.try_move(now)) {
     penalize_supplier(*supplier, "is slow", kSlownessDuration, now);

@@ -75,6 +75,7 @@ class Lane {
   void review_stall(Candidate& supplier, TimePoint now);
   /// Finds out whose fault it is if the lane stays behind the others.
   void review_lag(Candidate* supplier, TimePoint now);
+  bool is_lag_costly() const { return lag_.is_severe() || demand_.is_held_back; }
   void penalize_supplier(Candidate& supplier, std::string_view cause, Duration first_penalty, TimePoint now);
   void review_candidate(Candidate& candidate, TimePoint now);
   void cancel_requests(Candidate& candidate, Range bounds);
