@@ -30,7 +30,11 @@ def test_take_over_keeps_confirmed_bytes_that_only_removed_members_hold(start_cl
         kill_receivers(cluster.receivers[:2])  # Otherwise the wiped holder may fetch the confirmed bytes from them.
     sender.kill()
     if keeps_holder:
+        kill_receivers(ejected)  # Their receive windows may hold the bytes that their spools have no room for.
         wipe_receiver(cluster, holder)
+        for receiver in ejected:
+            receiver.start("--stream-spool", "4MB")
+            receiver.wait_until_ready()
 
     offset = run_take_over(cluster, *SHORT_TIMEOUT)
 

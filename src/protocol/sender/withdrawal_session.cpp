@@ -96,6 +96,10 @@ void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
 
 void WithdrawalSession::start_second_read(TimePoint now) {
   repetition_time_ = now;
+  const std::vector<VotePoller::Answer>& answers = quorum_.get_answers();
+  for (size_t index = 0; index < answers.size(); ++index) {
+    if (answers[index].reply && !answers[index].reply->is_current) cleared_answers_.insert_value(index);
+  }
   quorum_.repeat_read(now);
   proposal_ = sign_revocation_proposal(/*is_abandoned=*/false);
   quorum_.get_record().add_entries(proposal_);
@@ -178,9 +182,13 @@ bool WithdrawalSession::has_read_records(TimePoint now) {
 std::optional<std::string> WithdrawalSession::check_revocation() const {
   const DesiredState& state = quorum_.get_state();
   if (state.is_revoked(inputs_.label)) return std::nullopt;
-  const size_t current_count = std::ranges::count_if(
-      quorum_.get_answers(), [](const VotePoller::Answer& answer) { return answer.reply && answer.reply->is_current; });
-  if (2 * current_count > quorum_.get_answers().size() || find_fleet_label(quorum_) == inputs_.label ||
+  // A run that has made the label current since the proposal either has a verdict or fails for the proposal.
+  const std::vector<VotePoller::Answer>& answers = quorum_.get_answers();
+  size_t current_count = 0;
+  for (size_t index = 0; index < answers.size(); ++index)
+    current_count +=
+        answers[index].reply && answers[index].reply->is_current && !cleared_answers_.contains_value(index) ? 1 : 0;
+  if (2 * current_count > answers.size() || find_fleet_label(quorum_) == inputs_.label ||
       (current_count > 0 && may_be_dropped_fleet_version(quorum_, inputs_.label))) {
     return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",
                        inputs_.label);

@@ -62,9 +62,11 @@ class WithdrawalSession final : public SenderOperation {
   TimePoint query_time_ = kInfinitePast;     ///< Members that have answered are asked again from this time on.
   ConditionTimer shortfall_timer_;
   TimePoint repetition_time_ = kInfiniteFuture;  ///< When the second read began.
-  DesiredState proposal_;                        ///< Has the RevocationProposal, once that is written.
-  TimePoint linger_deadline_ = kInfinitePast;    ///< Until then, the members may fetch the final entries.
-  std::optional<TimePoint> entry_time_;          ///< When the revocation or retirement was added.
+  /// Indexes of the answers in which the label was not current when the proposal was written.
+  RangeSet cleared_answers_;
+  DesiredState proposal_;                      ///< Has the RevocationProposal, once that is written.
+  TimePoint linger_deadline_ = kInfinitePast;  ///< Until then, the members may fetch the final entries.
+  std::optional<TimePoint> entry_time_;        ///< When the revocation or retirement was added.
   size_t ejected_count_ = 0;
 };
 
