@@ -176,3 +176,23 @@ which the [pull engine](pull-engine.md) rejected for slow links. They were not b
 
 What is left comes in pieces of 2% to 5%, all estimated: blocks of 500 kB (0.09), fewer requests than 3.7 for each MiB (0.05), scanning for headers on an overloaded relay (0.07),
 and keeping a batch's last partial page until the next batch (0.04).
+
+## Against 0.4.0 on an idle machine
+
+Three alternating runs of 9a7286a and 62097621, on 32 virtual CPUs. The relay at 100 Mbit/s and the stream ran side by side, on separate CPUs.
+
+| Case | 0.4.0 | 62097621 |
+| --- | --- | --- |
+| `fast-relay`, Gbit/s; `mbuffer` reached 8.6 to 12.0 | 1.93, 3.99, 3.77 | 8.47, 7.80, 6.69 |
+| Its heads, CPU s/GB | 5.88, 2.96, 3.05 | 3.21, 3.05, 3.10 |
+| Its sender, CPU s/GB | 4.98, 3.76, 4.27 | 3.15, 3.17, 3.15 |
+| `fast-multicast`, Gbit/s | 4.94, 5.10, 4.37 | **4.26**, 5.92, 4.44 |
+| Its leaves' peak, MiB | 611, 124, 102 | **434, 385, 540** |
+| `32x100mbit-loss1` by relay, T1 | 1.11 three times | **1.27, 1.32, 1.29** |
+| `8x1gbit-loss1` by relay, 1 GB, T1 | 1.17, 1.26, 1.25 | 1.18, 1.17, 1.16 |
+| `dense_host stream` at 450 Mbit/s, CPU s/GB: a receiver without a reader | 2.55, 2.55, 2.62 | 1.82, 1.75, 1.76 |
+| One with a reader; `tail` | 2.45 to 2.57; 1.1 | 2.48 to 2.65; 1.1 |
+| The daemon | 2.82 to 2.98 | 1.28 to 1.35 |
+| A receiver's peak, MiB | 38 to 43 | **159 to 175** |
+
+Full links of 100 Mbit/s over TCP are still 15% to 19% slower than with 0.4.0. The changes that help there in the simulator, which has datagram connections, gained little: it was 1.28 to 1.40 before them.

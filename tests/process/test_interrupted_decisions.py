@@ -58,6 +58,24 @@ def test_revoke_and_promotion_do_not_both_take_effect(cluster, decision_faults, 
         wait_until(lambda: list_current_labels(cluster.receivers) == ["v1"] * 3, "v1 is current")
 
 
+def test_revoke_refuses_a_canary_that_has_reached_most_members_since_its_first_read(cluster, decision_faults):
+    push_versions(cluster, 1)
+    options = (generate_small_source(cluster, 2), "--version", "v2")
+    run_operation(cluster, "send", *options, *select_members(cluster.receivers[0]))
+    wait_for_equal_records(cluster.receivers)
+    wrapper = build_preload_wrapper(decision_faults, FAULT_STOP_AT_DATAGRAM=1)
+    arguments = ["revoke", "--dataset", DATASET, "--version", "v2"]
+    revocation = cluster.start_sender(DATASET, arguments, state_directory=cluster.directory / "other", wrapper=wrapper)
+    wait_until(lambda: "stopping" in revocation.read_log(), "`revoke` has stopped")
+
+    run_operation(cluster, "send", *options, *select_members(*cluster.receivers[:2]))
+    wait_for_equal_records(cluster.receivers)
+    revocation.resume()
+
+    assert revocation.wait_for_exit(60) == 2
+    assert list_current_labels(cluster.receivers) == ["v2", "v2", "v1"]
+
+
 def test_next_run_withdraws_the_roster_proposal_of_a_killed_reload(create_cluster):
     cluster = create_cluster(5, data_path=DataPath.LOOPBACK)
     members, added = cluster.receivers[:2], cluster.receivers[2]

@@ -16,6 +16,10 @@ constexpr Duration kAnswerTimeout = 400ms;
 constexpr Duration kFaultTimeout = 2s;
 constexpr Duration kMaxLingerTime = 2s;
 
+uint64_t find_latest_verdict_generation(const DesiredState& state) {
+  return state.announcements.empty() ? 0 : state.announcements.front().value.generation;
+}
+
 }  // namespace
 
 WithdrawalSession::WithdrawalSession(Environment& environment, Inputs inputs, TimePoint now)
@@ -94,12 +98,17 @@ void WithdrawalSession::poll_before_write(bool was_paused, PollTimer& timer) {
   quorum_.poll(timer);
 }
 
-void WithdrawalSession::start_second_read(TimePoint now) {
-  repetition_time_ = now;
+void WithdrawalSession::record_first_read() {
   const std::vector<VotePoller::Answer>& answers = quorum_.get_answers();
   for (size_t index = 0; index < answers.size(); ++index) {
     if (answers[index].reply && !answers[index].reply->is_current) cleared_answers_.insert_value(index);
   }
+  cleared_generation_ = find_latest_verdict_generation(quorum_.get_state());
+}
+
+void WithdrawalSession::start_second_read(TimePoint now) {
+  if (repetition_time_ == kInfiniteFuture) record_first_read();
+  repetition_time_ = now;
   quorum_.repeat_read(now);
   proposal_ = sign_revocation_proposal(/*is_abandoned=*/false);
   quorum_.get_record().add_entries(proposal_);
@@ -141,8 +150,7 @@ bool WithdrawalSession::add_final_entries() {
 void WithdrawalSession::check_later_commands(TimePoint now) {
   const DesiredState& state = quorum_.get_state();
   const uint64_t generation =
-      std::max({held_generation_, state.get_min_generation(),
-                state.announcements.empty() ? 0 : state.announcements.front().value.generation});
+      std::max({held_generation_, state.get_min_generation(), find_latest_verdict_generation(state)});
   if (generation < inputs_.generation || (entry_time_ && generation == inputs_.generation)) return;
   allow_retry(inputs_.generation, generation, quorum_.get_run_time(now));
   fail(fmt::format("a newer sender has taken over: the members hold generation {}, and this sender has generation {}",
@@ -182,12 +190,14 @@ bool WithdrawalSession::has_read_records(TimePoint now) {
 std::optional<std::string> WithdrawalSession::check_revocation() const {
   const DesiredState& state = quorum_.get_state();
   if (state.is_revoked(inputs_.label)) return std::nullopt;
-  // A run that has made the label current since the proposal either has a verdict or fails for the proposal.
+  // A fleet-wide run that has made the label current since the proposal either has a verdict or fails for the proposal.
+  const bool has_new_verdict = find_latest_verdict_generation(state) > cleared_generation_;
   const std::vector<VotePoller::Answer>& answers = quorum_.get_answers();
   size_t current_count = 0;
-  for (size_t index = 0; index < answers.size(); ++index)
-    current_count +=
-        answers[index].reply && answers[index].reply->is_current && !cleared_answers_.contains_value(index) ? 1 : 0;
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const bool is_current = answers[index].reply && answers[index].reply->is_current;
+    current_count += is_current && (has_new_verdict || !cleared_answers_.contains_value(index)) ? 1 : 0;
+  }
   if (2 * current_count > answers.size() || find_fleet_label(quorum_) == inputs_.label ||
       (current_count > 0 && may_be_dropped_fleet_version(quorum_, inputs_.label))) {
     return fmt::format("cannot revoke version {:?}, which is the current one; roll back or send another first",

@@ -33,6 +33,8 @@ class WithdrawalSession final : public SenderOperation {
 
  private:
   void poll_before_write(bool was_paused, PollTimer& timer);
+  /// Sets cleared_answers_ and cleared_generation_.
+  void record_first_read();
   void start_second_read(TimePoint now);
   bool has_second_read() const;
   DesiredState sign_revocation_proposal(bool is_abandoned) const;
@@ -62,9 +64,9 @@ class WithdrawalSession final : public SenderOperation {
   TimePoint query_time_ = kInfinitePast;     ///< Members that have answered are asked again from this time on.
   ConditionTimer shortfall_timer_;
   TimePoint repetition_time_ = kInfiniteFuture;  ///< When the second read began.
-  /// Indexes of the answers in which the label was not current when the proposal was written.
-  RangeSet cleared_answers_;
-  DesiredState proposal_;                      ///< Has the RevocationProposal, once that is written.
+  RangeSet cleared_answers_;         ///< Indexes of the answers before the proposal in which the label was not current.
+  uint64_t cleared_generation_ = 0;  ///< Of the record's latest verdict at that time.
+  DesiredState proposal_;            ///< Has the RevocationProposal, once that is written.
   TimePoint linger_deadline_ = kInfinitePast;  ///< Until then, the members may fetch the final entries.
   std::optional<TimePoint> entry_time_;        ///< When the revocation or retirement was added.
   size_t ejected_count_ = 0;
