@@ -577,7 +577,10 @@ void SenderSession::start_when_joined(PollTimer& timer) {
   if (transmitter_.is_started()) return;
   // The members' records come first, because they may revoke the contents.
   const bool have_all_joined = ledger_.get_joined_count() == members_.size() && quorum_.has_read_majority(timer.now);
-  if (!awaits_roster_change() && (have_all_joined || timer.is_due(join_time_ + timeout))) transmitter_.start();
+  if (awaits_roster_change() || !(have_all_joined || timer.is_due(join_time_ + timeout))) return;
+  transmitter_.start();
+  // Members may publish before the next tick.
+  if (timeline_) timeline_->record_transmission(false, timer.now);
 }
 
 void SenderSession::release_confirmed_data(TimePoint now) {
