@@ -92,14 +92,18 @@ def test_stream_ejects_a_lossy_member_below_the_floor(start_cluster):
     assert reason == "below_rate_floor", get_member_status(sender, receiver)
 
 
-# At this loss, a member's rate is close to the floor.
+# At this loss, a member's rate varies around the floor, which applies only to a whole --rate-window. Its mean may thus
+# be lower while a window is unfinished, but it must not stay lower without an ejection.
 def test_stream_ejects_a_lossy_member_unless_it_confirms_at_the_floor(start_cluster):
     cluster = start_cluster(5)
     receiver = cluster.receivers[-1]
     sender = start_endless_stream(cluster, "--max-rate", "16mbit", "--min-rate", "12mbit", "--buffer", "16MB")
     cluster.fabric.set_inbound_loss(receiver.placement.host, 0.35)
     start_time, start_offset = time.monotonic(), get_member_status(sender, receiver)["confirmed_offset"]
-    reason = repeat_fault_until_ejection(sender, receiver, lambda _: None)
-    confirmed_size = get_member_status(sender, receiver)["confirmed_offset"] - start_offset
-    rate = 8 * confirmed_size / (time.monotonic() - start_time)
+    for _ in range(4):
+        reason = repeat_fault_until_ejection(sender, receiver, lambda _: None)
+        confirmed_size = get_member_status(sender, receiver)["confirmed_offset"] - start_offset
+        rate = 8 * confirmed_size / (time.monotonic() - start_time)
+        if reason or rate >= 12_000_000:
+            break
     assert reason == "below_rate_floor" or rate >= 12_000_000

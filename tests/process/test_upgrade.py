@@ -60,6 +60,10 @@ def test_gates_and_streams_stay_open_before_and_after_the_receiver_restarts(clus
         cluster.start_receivers()
         check_stored_data(cluster)
         assert cluster.receivers[-1].get_transfer("interrupted")["ejection_reason"] == "operator"
+        # A stopped receiver's status comes from this file, which is written in the background.
+        path = cluster.receivers[0].data_directory / "receiver.status"
+        names = [json.dumps(name).encode() for name in STORED_NAMES[cluster.release]]
+        wait_until(lambda: all(map(path.read_bytes().count, names)), "the status file lists every name")
         for receiver in cluster.receivers:
             receiver.kill()
     check_stored_data(cluster)
