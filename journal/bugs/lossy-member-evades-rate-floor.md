@@ -7,7 +7,3 @@
 - **Fix:** The floor also counts while a member lags, a parent holds missing bytes, and three quarters of its stripes lose over 10%. A lossy site link affects only the stripes that each member brings in, and so ejects nobody in a site of several members. A link policed to 160 kbit/s has [another cause](policed-member-evades-rate-floor.md).
 - **Cost:** With `--stripes 1`, the entry of a site behind a lossy link can be ejected.
 - **Test:** `tests/process/test_rate_floor_evasion.py::test_stream_ejects_a_lossy_member_below_the_floor`. `LossyLink.RateFloorEjectsOnlyAMemberWhoseOwnLinkIsLossy` in `tests/unit/sim/rack_fault_test.cpp` is deterministic. At 30% to 45% loss, 24 of 24 simulated runs eject the member within 20 s, against 7 before.
-
-At 35% loss, a member of the pull engine varies around a floor of 12 Mbit/s. In 4 of 32 runs on a busy machine, it had confirmed only 7.5 to 11.2 Mbit/s after 20 s, without an ejection.
-The floor counts received bytes beyond a gap too, and needs a whole window, so the first window probably passed and the second was unfinished; no trace confirms that.
-`test_stream_ejects_a_lossy_member_unless_it_confirms_at_the_floor` now waits for up to 80 s for the ejection or the mean rate.

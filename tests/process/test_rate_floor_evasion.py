@@ -1,8 +1,10 @@
 """--min-rate applies to a member that runs only part of the time, or loses many packets."""
 
+import itertools
 import time
 
 import pytest
+from known_bugs import expect_bug, mark_open_bug
 from stream_support import STREAM_NAME
 from support import ONE_MB_PER_S, start_slow_push
 
@@ -92,18 +94,28 @@ def test_stream_ejects_a_lossy_member_below_the_floor(start_cluster):
     assert reason == "below_rate_floor", get_member_status(sender, receiver)
 
 
-# At this loss, a member's rate varies around the floor, which applies only to a whole --rate-window. Its mean may thus
-# be lower while a window is unfinished, but it must not stay lower without an ejection.
-def test_stream_ejects_a_lossy_member_unless_it_confirms_at_the_floor(start_cluster):
+def observe_lossy_member(start_cluster):
+    """Yields the ejection reason and the mean confirmed rate of a member near the floor, every EJECTION_TIMEOUT_S."""
     cluster = start_cluster(5)
     receiver = cluster.receivers[-1]
     sender = start_endless_stream(cluster, "--max-rate", "16mbit", "--min-rate", "12mbit", "--buffer", "16MB")
     cluster.fabric.set_inbound_loss(receiver.placement.host, 0.35)
     start_time, start_offset = time.monotonic(), get_member_status(sender, receiver)["confirmed_offset"]
-    for _ in range(4):
+    while True:
         reason = repeat_fault_until_ejection(sender, receiver, lambda _: None)
         confirmed_size = get_member_status(sender, receiver)["confirmed_offset"] - start_offset
-        rate = 8 * confirmed_size / (time.monotonic() - start_time)
+        yield reason, 8 * confirmed_size / (time.monotonic() - start_time)
+
+
+@mark_open_bug("member-near-rate-floor-is-ejected-late", strict=False)
+def test_stream_ejects_a_lossy_member_unless_it_confirms_at_the_floor(start_cluster):
+    reason, rate = next(observe_lossy_member(start_cluster))
+    with expect_bug():
+        assert reason == "below_rate_floor" or rate >= 12_000_000
+
+
+def test_lossy_member_does_not_stay_below_the_floor(start_cluster):
+    for reason, rate in itertools.islice(observe_lossy_member(start_cluster), 4):
         if reason or rate >= 12_000_000:
             break
     assert reason == "below_rate_floor" or rate >= 12_000_000
